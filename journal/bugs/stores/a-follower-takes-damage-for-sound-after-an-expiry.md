@@ -1,6 +1,6 @@
 # A follower takes a damaged file for sound after an expiry
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: outside/98.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: outside/98.
 
 **Found by** an independent test of the operator's tools, at e5eb667c.
 
@@ -10,7 +10,9 @@ Date: 2027-01-09. Area: stores. Status: open. Ids: outside/98.
 
 **Fix, in part.** A manifest that the expired snapshot wrote gives its sequence number. If the files up to that number still have all of its rows, none has left, and the sums are carried over. That mends a table that is only appended to.
 
-**What is left.** If a file has left too, a sum that no longer fits may be of a damaged file, or of the one that left. The two look exactly alike, since only the expired manifests named that file.
+**What that left.** If a file has left too, a sum that no longer fits may be of a damaged file, or of the one that left. The two look exactly alike, since only the expired manifests named that file.
 To refuse was tried first, and stopped sound tables' followers for good. The sums are also taken anew in Iceberg's format 1, with delete files, and once the owner has merged that manifest.
 
-**Test.** `AttachedTableIT.aReplacementTakesNoDamagedFileForSoundUnlessItIsTold`, and for the rest the script `outside/98`.
+**Test.** `AttachedTableIT.aReplacementTakesNoDamagedFileForSoundUnlessItIsTold`, and `eachFileKeepsItsChecksumWhateverTheOwnerRemovesAndExpires`.
+
+**Fix.** [A checksum for each file](../../decisions/a-checksum-for-each-attached-file.md), in place of the partial one.

@@ -18,7 +18,10 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
+import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.SumList;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
@@ -43,7 +46,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
@@ -64,6 +69,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attached Iceberg table, while its owner maintains it with Iceberg's own API. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -497,6 +504,124 @@ class AttachedTableIT extends OnOneNode {
         attach("--replace --no-checksums").text();
         attach("--replace").text();
         assertThat(ids()).isEqualTo("1 2 3 4 5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, FileSums.MOST_IN_A_CUT})
+    void eachFileKeepsItsChecksumWhateverTheOwnerRemovesAndExpires(int more) throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        IcebergTables.append(home, theirs, 4, "Vigo");
+        Path tema = Path.of(theirs.location(), "data/port=Tema/0.parquet");
+        appendCopiesOfVigo(more, tema);
+        HttpServer rest = ownersCatalog();
+        try (Stores stores = new Stores()) {
+            LakeFollower follower = new LakeFollower(
+                    WorkerContext.of(client, stores, TableName.parse(CALLS), "follower"), "history", Duration.ZERO);
+            run(followOf(rest)).text();
+            assertThat(attachedPointer().toString()).hasSizeLessThan(1000).doesNotContain("~");
+            flipABit(tema);
+
+            deleteAndExpire("Santos");
+            follower.round();
+            assertThat(attachedPointer().path())
+                    .isEqualTo(theirs.currentSnapshot().manifestListLocation());
+            ports().assertFailed(ExitCode.FAILED, "port=Tema");
+
+            deleteAndExpire("Tema");
+            follower.round();
+            assertThat(ports().text().lines()).containsExactly("port", "Vigo");
+        } finally {
+            rest.stop(0);
+        }
+    }
+
+    @Test
+    void aLongListOfChecksumsIsKeptForAsLongAsAVersionNamesIt() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 4, "Vigo");
+        appendCopiesOfVigo(FileSums.MOST_IN_A_CUT, home);
+        attach("--replace --accept-other-rows").text();
+        attach("--replace").text();
+        Path newest = listsOfSums().stream()
+                .filter(list ->
+                        attachedPointer().toString().contains(list.getFileName().toString()))
+                .findAny()
+                .orElseThrow();
+        Path neverSaved = Files.createFile(newest.resolveSibling("1-0123456789abcdef-01234567"));
+        Path beingSaved = Files.createFile(newest.resolveSibling(
+                client.cut(TableName.parse(CALLS)).join().table().schema().id() + "-0123456789abcdef-01234567"));
+
+        run("collector --once", CALLS).text();
+        assertThat(listsOfSums()).hasSize(3).contains(newest, beingSaved).doesNotContain(neverSaved);
+        run("table detach port.calls files").assertFailed(ExitCode.REFUSED, "checksums");
+
+        Files.write(newest, new byte[12]);
+        ports().assertFailed(ExitCode.FAILED, "--replace --no-checksums");
+        attach("--replace").assertFailed(ExitCode.FAILED, "--replace --no-checksums");
+        attach("--replace --no-checksums").text();
+        attach("--replace").text();
+        assertThat(ports().text()).contains("Vigo");
+    }
+
+    @Test
+    void theSumsOfGroupsStillCountAndAreProvedBeforeTheyBecomeAList() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        ExistingTable existing = Stores.inspect(metadata());
+        FileSums groups =
+                new FileSums(Objects.requireNonNull(existing.pointer().sums()).byGroup(), SumList.EMPTY, null);
+        var calls = client.cut(TableName.parse(CALLS)).join().table();
+        SourceSpec earlier =
+                new ColumnMatcher(existing.withSums(groups), calls, Map.of(), List.of()).asSource("history");
+        client.submit(Commit.of(
+                        "test",
+                        AttachSource.replacing(calls.name(), calls.schema().id(), earlier)))
+                .join()
+                .orThrow();
+        assertAFlippedBitFailsTheQuery();
+
+        Path tema = Path.of(theirs.location(), "data/port=Tema/0.parquet");
+        byte[] sound = flipABit(tema);
+        attach("--replace").assertFailed(ExitCode.FAILED, "port=Tema");
+        deleteAndExpire("Santos");
+        attach("--replace --accept-other-rows").assertFailed(ExitCode.FAILED, "--replace --no-checksums");
+
+        Files.write(tema, sound);
+        attach("--replace --accept-other-rows").text();
+        assertThat(attachedPointer().toString()).doesNotContain("~");
+        assertAFlippedBitFailsTheQuery();
+    }
+
+    /** The first would have shared its checksum with the other file below format level 18. */
+    private void appendCopiesOfVigo(int count, Path other) throws IOException {
+        Path vigo = Path.of(theirs.location(), "data/port=Vigo/0.parquet");
+        AppendFiles append = theirs.newAppend();
+        for (Path copy : IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> vigo.resolveSibling(number + ".parquet"))
+                .dropWhile(path -> FileSums.groupOf(path.toString()) != FileSums.groupOf(other.toString()))
+                .limit(count)
+                .toList()) {
+            append.appendFile(DataFiles.builder(theirs.spec())
+                    .withPath(Files.copy(vigo, copy).toString())
+                    .withPartitionPath("port=Vigo")
+                    .withRecordCount(1)
+                    .withFileSizeInBytes(Files.size(vigo))
+                    .build());
+        }
+        append.commit();
+    }
+
+    private void deleteAndExpire(String port) {
+        theirs.newDelete().deleteFromRowFilter(Expressions.equal("port", port)).commit();
+        theirs.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    }
+
+    private static Run ports() {
+        return run("sql --csv", "SELECT DISTINCT port FROM port.calls WHERE id >= 3");
+    }
+
+    private List<Path> listsOfSums() throws IOException {
+        try (Stream<Path> all = Files.walk(home)) {
+            return all.filter(path -> path.toString().contains("/sums/")).toList();
+        }
     }
 
     /** Returns the sound bytes. */

@@ -459,7 +459,9 @@ class RepeatedInputsIT extends LoadedTables {
         assertThat(run("ingest", table, all).err()).contains("in row 50001");
         run("correct", table, "--key=id=77", "--set=port=Aden").text();
 
-        assertThat(run("ingest --claim-ttl 1s", table, write("same.csv", "id,port\n77,p154\n")).err()).contains("up to row 50000", "--id");
+        assertThat(run("ingest --claim-ttl 1s", table, write("same.csv", "id,port\n77,p154\n"))
+                        .err())
+                .contains("up to row 50000", "--id");
         run("ingest", table, write("next.csv", "id,port\n30000,Busan\n")).text();
         assertThat(sql(COUNTS)).containsExactly("50001,25001");
     }

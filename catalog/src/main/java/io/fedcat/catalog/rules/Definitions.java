@@ -146,6 +146,13 @@ final class Definitions {
                             ? "To let them leave the table, detach it with --discard"
                             : "Hand them off first");
         }
+        if (draft.level().has(FormatLevel.LEVEL_18)
+                && table.editStore().filter(source::equals).isPresent()
+                && table.sources().stream().anyMatch(Source::hasFileOfSums)) {
+            throw ErrorCode.SOURCE_NOT_EMPTY.exception(
+                    "expected '%s' to hold nothing; found the checksums of an attached table's files. Detach that first, or attach it again with --replace --no-checksums",
+                    source.name());
+        }
         List<Source> others = table.sources().stream()
                 .filter(other -> !other.name().equals(source.name()))
                 .map(other ->

@@ -3,11 +3,13 @@ package io.fedcat.cli.table;
 import io.fedcat.cli.support.ColumnOptions;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.engines.verify.SharedKeys;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
@@ -15,6 +17,7 @@ import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.RestCatalog;
 import io.fedcat.stores.attach.RestTable;
+import io.fedcat.stores.attach.SumKeeping;
 import io.fedcat.stores.error.StoreException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,12 +86,11 @@ final class IcebergAttachment {
     @Option(names = "--no-checksums", description = "Take no checksums of files whose pages have none.")
     boolean skipSums;
 
-    /** Whether the snapshot goes to a catalog whose format level has room for more than its name. */
-    boolean takesNotes;
+    /** Of the catalog that the snapshot goes to. */
+    FormatLevel level = FormatLevel.OLDEST;
 
     /** The attached source that is to give way, if there is one. */
-    @Nullable
-    Source replaced;
+    FileStore.@Nullable Replaced replaced;
 
     /** @param named a metadata file or a directory, or else a table of the REST catalog */
     ExistingTable find(String named) {
@@ -101,10 +103,15 @@ final class IcebergAttachment {
         RestTable table = new RestTable(rest, warehouse, named);
         ExistingTable found = Stores.inspect(
                         new RestCatalog(table, StoreSettings.ofThisProcess()).currentMetadata(),
-                        takesNotes && !skipSums,
+                        takesNotes() && !skipSums,
                         replaced)
                 .following(follow ? table : null);
         return follow && skipSums ? found.wantingNoSums() : found;
+    }
+
+    /** Whether the catalog has room for more than a snapshot's name. */
+    private boolean takesNotes() {
+        return level.has(FormatLevel.LEVEL_12);
     }
 
     private ExistingTable inspect(String metadata) {
@@ -112,19 +119,14 @@ final class IcebergAttachment {
                 StoreDirectory.isAbsolute(metadata)
                         ? metadata
                         : Path.of(metadata).toAbsolutePath().toString(),
-                takesNotes && !skipSums,
+                takesNotes() && !skipSums,
                 replaced);
     }
 
     /** @param note is told what the operator should know about a change that goes ahead */
-    AttachSource change(Table table, ExistingTable existing, Consumer<String> note) {
+    AttachSource change(Stores stores, Table table, ExistingTable existing, Consumer<String> note) {
         requireOwnLocations(table, existing);
-        SourceSpec spec = new ColumnMatcher(
-                        follow && !skipCheck ? existing.comparingKeys() : existing,
-                        table,
-                        ColumnOptions.required("--map", fields),
-                        absent)
-                .asSource(source);
+        SourceSpec spec = specOf(table, existing.withSums(null));
         if (existing.laterMetadata() != null) {
             note.accept("warning: %s is later, and has another snapshot. Ask the table's catalog which one is current."
                     .formatted(existing.laterMetadata()));
@@ -153,7 +155,17 @@ final class IcebergAttachment {
         if (!unread.isEmpty()) {
             note.accept("No column reads the Iceberg fields " + unread + ".");
         }
-        return new AttachSource(table.name(), table.schema().id(), spec, false, LaneSet.NONE, replace);
+        SourceSpec summed = specOf(table, new SumKeeping(stores, table).keep(existing, level));
+        return new AttachSource(table.name(), table.schema().id(), summed, false, LaneSet.NONE, replace);
+    }
+
+    private SourceSpec specOf(Table table, ExistingTable existing) {
+        return new ColumnMatcher(
+                        follow && !skipCheck ? existing.comparingKeys() : existing,
+                        table,
+                        ColumnOptions.required("--map", fields),
+                        absent)
+                .asSource(source);
     }
 
     private static void requireNoSharedKeys(Table table, SourceSpec spec) {

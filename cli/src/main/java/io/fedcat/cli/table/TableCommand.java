@@ -43,11 +43,13 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.ExistingLog;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.SumKeeping;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.AttachmentGaps;
@@ -269,16 +271,21 @@ public final class TableCommand extends CatalogCommand {
                                     "The Iceberg table's current metadata file, or its directory. With --rest, its NAMESPACE.NAME.")
                     String metadata,
             @Mixin IcebergAttachment attachment) {
-        attachment.takesNotes = await(catalog().clock()).level().has(FormatLevel.LEVEL_12);
-        if (attachment.replace) {
-            attachment.replaced = await(catalog().cut(name))
-                    .table()
-                    .find(attachment.source)
-                    .filter(Source::showsAttachedTable)
-                    .orElse(null);
+        attachment.level = await(catalog().clock()).level();
+        try (Stores stores = new Stores(personalStoreSettings())) {
+            if (attachment.replace) {
+                Table before = await(catalog().cut(name)).table();
+                attachment.replaced = before.find(attachment.source)
+                        .filter(Source::showsAttachedTable)
+                        .map(source -> new FileStore.Replaced(source, new SumKeeping(stores, before)))
+                        .orElse(null);
+            }
+            ExistingTable existing = attachment.find(metadata);
+            edit(
+                    name,
+                    table -> attachment.change(stores, table, existing, this::note),
+                    "Attached " + attachment.source);
         }
-        ExistingTable existing = attachment.find(metadata);
-        edit(name, table -> attachment.change(table, existing, this::note), "Attached " + attachment.source);
     }
 
     @Command(description = "Remove a source that shows no rows.")

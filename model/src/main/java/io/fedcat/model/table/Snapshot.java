@@ -11,6 +11,11 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  * @param schemaId the newest schema that any of its files may have been written under
  */
 public record Snapshot(long id, String metadata, long schemaId) {
+    // How the checksums of an attached snapshot's files begin, after its ids. No name there has such a character.
+    public static final String GROUP_OF_SUMS = "~";
+    public static final String SUM_OF_FILE = "!";
+    public static final String FILE_OF_SUMS = SUM_OF_FILE + "@";
+
     private static final int MAX_TOKEN_DIGITS = 18;
     private static final String TABLE_UUID = "#table=";
 
@@ -28,6 +33,17 @@ public record Snapshot(long id, String metadata, long schemaId) {
     /** Readers of level 11 would take such a text for the name of a file. */
     public static boolean describesFields(String metadata) {
         return metadata.contains("&ids=");
+    }
+
+    /** Readers of level 17 would check none of such a snapshot's files. */
+    public static boolean hasOnlyListedSums(String metadata) {
+        int ids = metadata.indexOf("&ids=");
+        return ids >= 0 && metadata.indexOf(GROUP_OF_SUMS, ids) < 0 && metadata.indexOf(SUM_OF_FILE, ids) >= 0;
+    }
+
+    /** Whether the table's own file store has the checksums of such a snapshot's files. */
+    public static boolean namesFileOfSums(String metadata) {
+        return describesFields(metadata) && metadata.indexOf(FILE_OF_SUMS, metadata.indexOf("&ids=")) >= 0;
     }
 
     /** Where workers look for the later snapshots of an attached table, still encoded. It is empty if they do not. */

@@ -6,6 +6,7 @@ import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,9 +139,22 @@ public record Source(
     }
 
     boolean hasDescribedSnapshot() {
+        return hasSnapshotThat(Snapshot::describesFields);
+    }
+
+    boolean hasOnlyListedSums() {
+        return hasSnapshotThat(Snapshot::hasOnlyListedSums);
+    }
+
+    /** Whether it is an attached table whose checksums are in the table's own file store. */
+    public boolean hasFileOfSums() {
+        return hasSnapshotThat(Snapshot::namesFileOfSums);
+    }
+
+    private boolean hasSnapshotThat(Predicate<String> test) {
         return bounds instanceof FileBounds files
                 && files.snapshot() != null
-                && Snapshot.describesFields(files.snapshot().metadata());
+                && test.test(files.snapshot().metadata());
     }
 
     /** Whether the bounds name nothing that could be looked for in the store: no file, no position and no revision. */

@@ -46,7 +46,7 @@ public record Table(
     /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
         Upsert upsert = schema.upsert();
-        if (upsert != null && upsert.nulls() != null) {
+        if ((upsert != null && upsert.nulls() != null) || sources.stream().anyMatch(Source::hasOnlyListedSums)) {
             return FormatLevel.LEVEL_18;
         }
         if (schema.layout() != null) {

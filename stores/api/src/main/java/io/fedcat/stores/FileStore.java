@@ -6,6 +6,8 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.SumFiles;
+import io.fedcat.stores.attach.SumReader;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
@@ -225,6 +227,11 @@ public interface FileStore extends Store {
      */
     Optional<ExistingTable> inspectLater(Snapshot attached, String metadata);
 
+    SumFiles sumFiles();
+
+    /** Tells an attached table's store where its checksums are. The table's newest definition counts, since its file store may have moved. */
+    void findSumsIn(SumReader reader);
+
     FileInventory inventory();
 
     /**
@@ -315,10 +322,14 @@ public interface FileStore extends Store {
     /** Where the table's logs and row stores are cached as Parquet. {@link #open} and {@link #check} work on those files too. */
     CacheDirectory cache();
 
+    /** An attached source, whose sums go on counting for the files that stay. */
+    record Replaced(Source source, SumReader reader) {}
+
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {
         /** See {@link Stores#inspect}. */
-        ExistingTable inspect(Location metadata, StoreSettings settings, boolean takesSums, @Nullable Source replaced);
+        ExistingTable inspect(
+                Location metadata, StoreSettings settings, boolean takesSums, @Nullable Replaced replaced);
 
         /** The location of an Iceberg table that is at or above this location, if one can be seen from here. */
         Optional<String> tableAround(Location location, StoreSettings settings);

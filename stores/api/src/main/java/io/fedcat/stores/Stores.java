@@ -10,6 +10,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.SumKeeping;
 import io.fedcat.stores.cache.HiddenRows;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadRows;
@@ -124,7 +125,11 @@ public final class Stores implements AutoCloseable {
 
     /** A store of any kind. */
     public Store open(Table table, Source source) {
-        return opened.get(Tenancy.of(table, source), this::open);
+        Store store = opened.get(Tenancy.of(table, source), this::open);
+        if (store instanceof FileStore files && source.showsAttachedTable()) {
+            files.findSumsIn(new SumKeeping(this, table));
+        }
+        return store;
     }
 
     /**
@@ -339,9 +344,8 @@ public final class Stores implements AutoCloseable {
 
     /**
      * @param takesSums whether to read the files that need {@link io.fedcat.stores.attach.FileSums} to their ends
-     * @param replaced an attached source, whose sums go on counting for the files that stay
      */
-    public static ExistingTable inspect(String metadata, boolean takesSums, @Nullable Source replaced) {
+    public static ExistingTable inspect(String metadata, boolean takesSums, FileStore.@Nullable Replaced replaced) {
         Location location = new Location(metadata);
         return provider(FileStore.Provider.class, SourceKind.FILES, location)
                 .inspect(location, StoreSettings.ofThisProcess(), takesSums, replaced);

@@ -59,6 +59,7 @@ public final class Collector extends Worker {
     private final CacheUpkeep cache;
     private final StrandedHolds stranded;
     private final DeadCopies deadCopies = new DeadCopies();
+    private final UnusedSums sums = new UnusedSums();
 
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
@@ -182,6 +183,8 @@ public final class Collector extends Worker {
         }
         // The files come first, since a full disk may have no room for a confirmation until some are gone.
         collectEach(table, retention, source -> source.kind() == SourceKind.FILES);
+        table.editStore()
+                .ifPresent(home -> free(home.name(), retention, () -> sums.free(context.stores(), table, retention)));
         return survey.get().confirm();
     }
 

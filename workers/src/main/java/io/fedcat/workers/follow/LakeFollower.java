@@ -15,6 +15,7 @@ import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.attach.RestCatalog;
 import io.fedcat.stores.attach.RestTable;
+import io.fedcat.stores.attach.SumKeeping;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
@@ -82,6 +83,8 @@ public final class LakeFollower extends Worker {
         if (unchanged.equals(List.of(metadata, attached))) {
             return false;
         }
+        new SumKeeping(stores, table)
+                .requireRoomToFollow(pointerOf(table.source(source)).orElseThrow());
         Optional<ExistingTable> later = files.inspectLater(attached, metadata);
         if (later.isEmpty()) {
             unchanged = List.of(metadata, attached);
@@ -94,16 +97,18 @@ public final class LakeFollower extends Worker {
     private boolean replace(Table table, ExistingTable later) {
         context.stores().allowedLocations().require(table.name(), source, later.location());
         boolean compares = pointerOf(table.source(source)).orElseThrow().comparesKeys();
-        // Only whoever may alter the table gives a source another location.
-        SourceSpec spec = new ColumnMatcher(compares ? later.comparingKeys() : later, table, Map.of(), List.of())
-                .asSource(source)
-                .at(table.source(source).location());
+        // Its new files have only just been read for their checksums, which are stored once nothing stands in the way.
+        SourceSpec unchecked = specOf(table, later.withSums(null));
         if (compares
                 && later.differenceFrom(Objects.requireNonNull(
                                 table.source(source).files().snapshot()))
                         .isPresent()) {
-            requireNoSharedKeys(table, spec);
+            requireNoSharedKeys(table, unchecked);
         }
+        SourceSpec spec = specOf(
+                table,
+                new SumKeeping(context.stores(), table)
+                        .keep(compares ? later.comparingKeys() : later, catalog.level()));
         try {
             catalog.save(
                     List.of(AttachSource.replacing(table.name(), table.schema().id(), spec)));
@@ -115,6 +120,13 @@ public final class LakeFollower extends Worker {
         }
         context.report(Step.SAVED, source, 0, "followed its owner to snapshot " + later.snapshotId());
         return true;
+    }
+
+    /** Only whoever may alter the table gives a source another location. */
+    private SourceSpec specOf(Table table, ExistingTable later) {
+        return new ColumnMatcher(later, table, Map.of(), List.of())
+                .asSource(source)
+                .at(table.source(source).location());
     }
 
     private void requireNoSharedKeys(Table table, SourceSpec later) {

@@ -166,7 +166,9 @@ final class WrittenRows {
         // In a keyed table a row replaces the other of its key, and doubles nothing.
         byKeys = !now.keyed()
                 && !now.schema().keyColumns().isEmpty()
-                && catalog.rowCounts().filter(counts -> counts.correctedAt() > schemaId).isPresent();
+                && catalog.rowCounts()
+                        .filter(counts -> counts.correctedAt() > schemaId)
+                        .isPresent();
         return read(context.stores(), now, target, all, RowHash.of(now.schema(), byKeys, widened));
     }
 

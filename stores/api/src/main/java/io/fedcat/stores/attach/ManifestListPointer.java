@@ -115,7 +115,7 @@ public record ManifestListPointer(
                 && unbounded.isEmpty()
                 && !hasDeletes
                 && followed == null
-                && (sums == null || sums.byGroup().isEmpty())) {
+                && (sums == null || sums.isEmpty())) {
             return plain;
         }
         return "%s&ids=%s%s&unbounded=%s%s%s"

@@ -101,7 +101,7 @@ class RestCatalogTest {
                 Set.of(),
                 true,
                 new RestTable(url, "s3://w?&table=x", "a.b"),
-                new FileSums(Map.of(7, -1, 2047, 5)));
+                FileSums.of(SumList.of(Map.of(7L, -1, Long.MIN_VALUE, 5, -3L << 40, 6))));
 
         assertThat(ManifestListPointer.parse(pointer.toString())).contains(pointer);
     }

@@ -3,7 +3,10 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileAccess;
+import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.SumList;
+import io.fedcat.stores.attach.SumReader;
 import io.fedcat.stores.iceberg.parquet.AttachedFile;
 import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.Copy;
@@ -12,9 +15,12 @@ import io.fedcat.stores.row.Projection;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /** Opens one store's files for its readers. It remembers how each attached one may be read, since a query asks as it plans. */
 final class AttachedFiles {
@@ -25,6 +31,11 @@ final class AttachedFiles {
 
     private record Parsed(Snapshot snapshot, Optional<ManifestListPointer> pointer) {}
 
+    private record ListIn(String file) {}
+
+    private record ReadList(SumList list, long heapBytes) implements ManifestCache.Sized {}
+
+    private final AtomicReference<@Nullable SumReader> reader = new AtomicReference<>();
     private final FileIO io;
     private final ManifestCache cache;
 
@@ -61,8 +72,23 @@ final class AttachedFiles {
     private Optional<SummedFileIO> summed(Snapshot attached) {
         return pointerOf(attached)
                 .flatMap(pointer -> Optional.ofNullable(pointer.sums())
-                        .filter(sums -> !sums.byGroup().isEmpty())
-                        .map(sums -> new SummedFileIO(io, cache, attached.id(), pointer, sums)));
+                        .filter(sums -> !sums.isEmpty())
+                        .map(sums -> new SummedFileIO(io, cache, attached.id(), pointer, sums, this::listOf)));
+    }
+
+    void findSumsIn(SumReader offered) {
+        reader.updateAndGet(known -> known == null || known.schemaId() < offered.schemaId() ? offered : known);
+    }
+
+    SumList listOf(FileSums sums) {
+        String file = sums.file();
+        return file == null
+                ? sums.list()
+                : cache.get(new ListIn(file), ReadList.class, any -> true, none -> {
+                            SumList list = Objects.requireNonNull(reader.get()).read(file);
+                            return new ReadList(list, (long) SumList.ENTRY_BYTES * list.size());
+                        })
+                        .list();
     }
 
     /** The fields for which the snapshot's manifests have bounds that could hide rows. */

@@ -1,7 +1,6 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.Source;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
@@ -132,7 +131,7 @@ public final class IcebergProvider implements FileStore.Provider {
 
     @Override
     public ExistingTable inspect(
-            Location metadata, StoreSettings settings, boolean takesSums, @Nullable Source replaced) {
+            Location metadata, StoreSettings settings, boolean takesSums, FileStore.@Nullable Replaced replaced) {
         try (SupportsPrefixOperations io = fileIo(metadata, settings)) {
             Inspection inspection = new Inspection(metadata.isLocal() ? io : new ShallowFileIO(io));
             ExistingTable table = inspection.of(Layout.rootOf(metadata));

@@ -21,6 +21,8 @@ import io.fedcat.stores.SmallFiles;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.SumFiles;
+import io.fedcat.stores.attach.SumReader;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
@@ -421,7 +423,17 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Optional<ExistingTable> inspectLater(Snapshot attached, String metadata) {
-        return new Inspection(io).after(attached, layout.resolve(metadata));
+        return new Inspection(io).after(attached, layout.resolve(metadata), attachedFiles::listOf);
+    }
+
+    @Override
+    public SumFiles sumFiles() {
+        return new StoredSums(io, layout);
+    }
+
+    @Override
+    public void findSumsIn(SumReader reader) {
+        attachedFiles.findSumsIn(reader);
     }
 
     @Override
@@ -553,7 +565,8 @@ final class IcebergStore implements FileStore {
                     .filter(name -> FileToken.of(name).stream().anyMatch(mayGo))
                     .forEach(badRecords()::delete);
             return new Orphans(io, layout).delete(source.version(), token -> token <= source.lastToken(), List.of())
-                    + cache.deleteBelow(source.version());
+                    + cache.deleteBelow(source.version())
+                    + sumFiles().deleteAllBut(Set.of(), source.version(), source.version());
         });
     }
 

@@ -2,13 +2,14 @@ package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.model.table.Source;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
 import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.OutOfReachException;
+import io.fedcat.stores.attach.SumList;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,16 +40,20 @@ final class Inspection {
     }
 
     /** Reads the files whose pages have no CRC to their ends, but not those of the replaced source, which may have been damaged since. */
-    ExistingTable withSums(ExistingTable table, @Nullable Source replaced) {
+    ExistingTable withSums(ExistingTable table, FileStore.@Nullable Replaced replaced) {
         SnapshotSums files = new SnapshotSums(io, table.snapshotId(), table.pointer());
+        Function<FileSums, SumList> lists = sums -> sums.file() == null
+                ? sums.list()
+                : Objects.requireNonNull(replaced).reader().read(sums.file());
         return table.withSums(Optional.ofNullable(replaced)
+                .map(FileStore.Replaced::source)
                 .filter(source -> source.location().equals(table.location()))
                 .map(source -> source.files().snapshot())
                 .flatMap(attached -> ManifestListPointer.parse(attached.metadata())
                         .filter(before ->
                                 before.tableUuid().equals(table.pointer().tableUuid()))
                         .flatMap(before -> Optional.ofNullable(before.sums())
-                                .map(sums -> files.takeAfter(attached.id(), before, sums))))
+                                .map(sums -> files.takeAfter(attached.id(), before, sums, lists))))
                 .orElseGet(files::take));
     }
 
@@ -62,7 +68,8 @@ final class Inspection {
     }
 
     /** See {@link io.fedcat.stores.FileStore#inspectLater}. */
-    Optional<ExistingTable> after(io.fedcat.model.table.Snapshot attached, String path) {
+    Optional<ExistingTable> after(
+            io.fedcat.model.table.Snapshot attached, String path, Function<FileSums, SumList> lists) {
         TableMetadata table = StoredSnapshot.readMetadata(io, path);
         ManifestListPointer before =
                 ManifestListPointer.parse(attached.metadata()).orElseThrow();
@@ -86,7 +93,7 @@ final class Inspection {
         SnapshotSums files = new SnapshotSums(io, later.snapshotId(), later.pointer());
         FileSums sums = before.sums();
         return Optional.of(later.withSums(
-                sums == null ? files.takeIfQuick().orElse(null) : files.takeAfter(attached.id(), before, sums)));
+                sums == null ? files.takeIfQuick().orElse(null) : files.takeAfter(attached.id(), before, sums, lists)));
     }
 
     private ExistingTable of(String path, TableMetadata table, FooterSurvey footers, @Nullable String laterMetadata) {

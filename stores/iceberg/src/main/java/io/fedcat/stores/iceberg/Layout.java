@@ -158,6 +158,15 @@ final class Layout {
         return badRecords() + newName(token, suffix);
     }
 
+    String sums() {
+        return home + "/sums/";
+    }
+
+    String newSums(long schemaId, String suffix) {
+        createIfLocal(sums());
+        return sums() + schemaId + "-" + HexFormat.of().toHexDigits(RANDOM.nextLong()) + suffix;
+    }
+
     String signers() {
         return home + "/signers/";
     }

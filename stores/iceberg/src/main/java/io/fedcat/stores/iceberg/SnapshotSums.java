@@ -2,19 +2,20 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.SumList;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import io.fedcat.stores.iceberg.parquet.FileDigest;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -55,71 +56,68 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
         return bytes <= MOST_UNASKED_BYTES ? Optional.of(take()) : Optional.empty();
     }
 
-    /** Reads only the files that came or went, so that damage to the others does not get into the sums. */
-    FileSums takeAfter(long earlierId, ManifestListPointer earlier, FileSums ofEarlier) {
+    /** Reads only the files that are new, so that damage to the others does not get into the sums. */
+    FileSums takeAfter(
+            long earlierId, ManifestListPointer earlier, FileSums ofEarlier, Function<FileSums, SumList> lists) {
+        SnapshotSums before = new SnapshotSums(io, earlierId, earlier);
+        boolean listed = ofEarlier.hasList() || ofEarlier.isEmpty();
+        Map<Long, Integer> known = listed ? lists.apply(ofEarlier).toMap() : proved(before, ofEarlier.byGroup());
+        Set<String> came;
         try {
-            return changedSince(new SnapshotSums(io, earlierId, earlier), ofEarlier);
+            Set<String> left = before.pathsBeyond(manifestPaths());
+            came = pathsBeyond(before.manifestPaths());
+            Set<String> stayed = left.stream().filter(came::contains).collect(Collectors.toSet());
+            came.removeAll(stayed);
+            left.stream()
+                    .filter(path -> !stayed.contains(path))
+                    .map(SumList::keyOf)
+                    .forEach(known::remove);
         } catch (MissingDataException expired) {
             // If it is this snapshot that lacks a file, that shows again.
-            return addedSince(earlierId, earlier)
-                    .map(paths -> plus(ofEarlier.byGroup(), paths))
-                    .orElseGet(this::take);
+            came = pathsBeyond(Set.of());
+            known.keySet().retainAll(came.stream().map(SumList::keyOf).collect(Collectors.toSet()));
         }
+        came.removeIf(path -> known.containsKey(SumList.keyOf(path)));
+        return plus(known, came);
     }
 
     /**
-     * Goes by this snapshot's manifests alone. It is empty unless they show that all files of the earlier one are still there,
-     * for nothing else tells which files its sums were of.
+     * Turns the sums of groups into a checksum for each file. It reads the groups of which some file stays.
+     *
+     * @throws MissingDataException if one does not add up, since nothing says which of its files has changed
      */
-    private Optional<Set<String>> addedSince(long earlierId, ManifestListPointer earlier) {
-        record Entry(String path, long rows, long sequence) {}
-        List<Listing> listings = listings();
-        // In Iceberg's format 1, every sequence number is 0.
-        long last = listings.stream()
-                .map(Listing::manifest)
-                .filter(manifest -> Objects.equals(manifest.snapshotId(), earlierId))
-                .mapToLong(ManifestFile::sequenceNumber)
-                .findAny()
-                .orElse(0);
-        if (last <= 0 || earlier.hasDeletes()) {
-            return Optional.empty();
-        }
-        List<Entry> stayed = listings.stream()
-                .flatMap(listing -> listing
-                        .bareFiles(file -> new Entry(
-                                file.location(),
-                                file.recordCount(),
-                                Objects.requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE)))
-                        .stream())
-                .filter(file -> file.sequence() <= last)
-                .toList();
-        if (stayed.stream().mapToLong(Entry::rows).sum() != earlier.rows()) {
-            return Optional.empty();
-        }
-        Set<String> added = pathsBeyond(Set.of());
-        stayed.forEach(file -> added.remove(pathOf(file.path())));
-        return Optional.of(added);
+    private Map<Long, Integer> proved(SnapshotSums before, Map<Integer, Integer> sums) {
+        Map<Integer, List<String>> present = groups();
+        Map<Integer, List<String>> members = groupsOf(before).orElse(present);
+        Map<Long, Integer> known = new ConcurrentHashMap<>();
+        sums.entrySet().parallelStream().forEach(sum -> {
+            List<String> paths = members.getOrDefault(sum.getKey(), List.of());
+            if (Collections.disjoint(paths, present.getOrDefault(sum.getKey(), List.of()))) {
+                return;
+            }
+            String unproved =
+                    "expected the attached files %s to add up to their one checksum; found that one is damaged, or has come or gone. If they are sound, %s"
+                            .formatted(paths, FileSums.TAKE_ANEW);
+            Map<Long, Integer> found;
+            try {
+                found = checksumsOf(paths.stream());
+            } catch (MissingDataException gone) {
+                throw MissingDataException.unlessOutOfReach(unproved, gone);
+            }
+            if (found.values().stream().mapToInt(Integer::intValue).sum() != sum.getValue()) {
+                throw new MissingDataException(unproved);
+            }
+            known.putAll(found);
+        });
+        return known;
     }
 
-    private FileSums changedSince(SnapshotSums earlier, FileSums ofEarlier) {
-        Set<String> came = pathsBeyond(earlier.manifestPaths());
-        Set<String> left = earlier.pathsBeyond(manifestPaths());
-        Map<Integer, List<String>> gone = byGroup(left.stream().filter(path -> !came.contains(path)));
-        came.removeAll(left);
-        Map<Integer, Integer> sums = new HashMap<>(ofEarlier.byGroup());
-        gone.keySet().retainAll(sums.keySet());
-        Map<Integer, List<String>> present = gone.isEmpty() ? Map.of() : groups();
-        gone.forEach((group, paths) -> {
-            List<String> staying = present.getOrDefault(group, List.of());
-            OptionalInt ofGone = came.containsAll(staying) ? OptionalInt.empty() : sumIfReadable(paths);
-            if (ofGone.isPresent()) {
-                sums.merge(group, -ofGone.getAsInt(), Integer::sum);
-            } else {
-                sums.remove(group);
-                came.addAll(staying);
-            }
-        });
-        return plus(sums, came);
+    private static Optional<Map<Integer, List<String>>> groupsOf(SnapshotSums earlier) {
+        try {
+            return Optional.of(earlier.groups());
+        } catch (MissingDataException expired) {
+            return Optional.empty();
+        }
     }
 
     /** The paths of all its Parquet files. */
@@ -136,25 +134,21 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
         return paths.collect(Collectors.groupingBy(FileSums::groupOf, HashMap::new, Collectors.toList()));
     }
 
-    private OptionalInt sumIfReadable(List<String> paths) {
-        try {
-            return OptionalInt.of(paths.stream()
-                    .mapToInt(path -> FileDigest.of(io, path).checksum())
-                    .sum());
-        } catch (MissingDataException expired) {
-            return OptionalInt.empty();
-        }
+    private FileSums plus(Map<Long, Integer> known, Set<String> paths) {
+        Map<Long, Integer> all = new HashMap<>(known);
+        all.putAll(checksumsOf(paths.parallelStream()));
+        return FileSums.of(SumList.of(all));
     }
 
-    private FileSums plus(Map<Integer, Integer> sums, Set<String> paths) {
-        Map<Integer, Integer> all = new ConcurrentHashMap<>(sums);
-        paths.parallelStream().forEach(path -> {
+    private Map<Long, Integer> checksumsOf(Stream<String> paths) {
+        Map<Long, Integer> sums = new ConcurrentHashMap<>();
+        paths.forEach(path -> {
             FileDigest digest = FileDigest.of(io, path);
             if (digest.isNeeded()) {
-                all.merge(FileSums.groupOf(path), digest.checksum(), Integer::sum);
+                sums.put(SumList.keyOf(path), digest.checksum());
             }
         });
-        return new FileSums(all);
+        return sums;
     }
 
     private List<Listing> listings() {

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.SumList;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.parquet.FileDigest;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -16,15 +18,21 @@ import org.apache.iceberg.io.OutputFile;
 
 /**
  * Opens an attached snapshot's files so that no reader gets a byte which differs from the snapshot's {@link FileSums}. A process reads all
- * of a file, and of the others in its group, before it first uses that file.
+ * of a file before it first uses it. If the snapshot has only the sums of groups, it reads the others of its group too.
  */
-record SummedFileIO(FileIO io, ManifestCache cache, long snapshotId, ManifestListPointer pointer, FileSums sums)
+record SummedFileIO(
+        FileIO io,
+        ManifestCache cache,
+        long snapshotId,
+        ManifestListPointer pointer,
+        FileSums sums,
+        Function<FileSums, SumList> lists)
         implements FileIO {
     private static final int HEAP_PER_PATH = 300;
 
     private record DigestOf(String path) {}
 
-    /** @param sum that of its group, which it was found to fit */
+    /** @param sum its own or its group's, which it was found to fit */
     private record Proved(FileDigest digest, int sum) implements ManifestCache.Sized {
         @Override
         public long heapBytes() {
@@ -64,7 +72,10 @@ record SummedFileIO(FileIO io, ManifestCache cache, long snapshotId, ManifestLis
     /** Empty if the snapshot has no sum for it. */
     Optional<FileDigest> digestOf(String location) {
         String path = SnapshotSums.pathOf(location);
-        return Optional.ofNullable(sums.byGroup().get(FileSums.groupOf(path))).map(sum -> {
+        Optional<Integer> expected = sums.hasList()
+                ? lists.apply(sums).find(path).stream().boxed().findAny()
+                : Optional.ofNullable(sums.byGroup().get(FileSums.groupOf(path)));
+        return expected.map(sum -> {
             Proved known = cache.find(new DigestOf(path), Proved.class);
             return known != null && known.sum() == sum ? known.digest() : prove(path, sum);
         });
@@ -76,10 +87,13 @@ record SummedFileIO(FileIO io, ManifestCache cache, long snapshotId, ManifestLis
 
     /** What is remembered of a file may be from before it was attached anew, so a mismatch counts only after a new reading. */
     private FileDigest prove(String path, int sum) {
-        List<String> group = Stream.concat(
-                        Stream.of(path), groups().paths().getOrDefault(FileSums.groupOf(path), List.of()).stream())
-                .distinct()
-                .toList();
+        List<String> group = sums.hasList()
+                ? List.of(path)
+                : Stream.concat(
+                                Stream.of(path),
+                                groups().paths().getOrDefault(FileSums.groupOf(path), List.of()).stream())
+                        .distinct()
+                        .toList();
         Map<String, FileDigest> fresh = new HashMap<>();
         for (boolean remembering : List.of(true, false)) {
             List<FileDigest> digests = new ArrayList<>();
@@ -102,10 +116,11 @@ record SummedFileIO(FileIO io, ManifestCache cache, long snapshotId, ManifestLis
             }
         }
         throw new MissingDataException(
-                "expected the attached file %s%s to match the checksum that was taken when it was attached; found it damaged. Restore it from a copy. If it is sound, as when the owner has removed a damaged file that shared this checksum, attach the table again with --replace --no-checksums, and then with --replace alone"
+                "expected the attached file %s%s to match the checksum that was taken when it was attached; found it damaged. Restore it from a copy. If it is sound, %s"
                         .formatted(
                                 path,
-                                group.size() == 1 ? "" : ", together with " + group.subList(1, group.size()) + ","));
+                                group.size() == 1 ? "" : ", together with " + group.subList(1, group.size()) + ",",
+                                FileSums.TAKE_ANEW));
     }
 
     private Groups groups() {
