@@ -1,6 +1,6 @@
 # A followed table repeated rows of the log
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: K16, outside/70.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: K16, outside/70.
 
 Found by an earlier check of the promises.
 
@@ -17,6 +17,11 @@ Another attempt needs a deadline for the lake, beyond which rows would pass unch
 A third attempt left the workers alone, and had each query compare the keys. That [refusal by value](../../runs/refusals-by-value.md) closed the table after an ordinary event, also to the `DELETE` that would open it, and made every query read all keys of the lake.
 Nor can a query leave the double out: keys need not be unique, so an equal row that is meant looks exactly the same.
 
-**Test.** `AttachedTableIT.aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog`.
+**Fix.** The second attempt's look-up is back, as `AttachedRows`, but only for `ingest`, `load` and `INSERT`. A hung lake then fails one command, and no publisher. Absent columns count as null, and a table without a key is compared too, as at its attachment.
+The pool's `OverlapWatch` compares published keys afterwards, and tells the health. It reads only the splits that are new and within the history's bounds, and nothing while the table is idle.
+
+**What is impossible.** A producer's new, equal event has the bytes of a repeated one, and must show. So no publisher may hold either back.
+
+**Tests.** In `AttachedTableIT`: `aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog`, `aRowOfTheHistoryEntersByNoCommand` and `aProducersRowWithAKeyOfTheHistoryShowsInTheHealth`.
 
 **Cost.** Each snapshot reads the other sources' keys within the new files' bounds. With random keys, or none, that is all of their rows.

@@ -26,6 +26,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.follow.LakeFollower;
+import io.fedcat.workers.inspect.OverlapWatch;
 import io.fedcat.workers.publish.Publisher;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -452,6 +453,56 @@ class AttachedTableIT extends OnOneNode {
         attach("").assertFailed(ExitCode.REFUSED, "--no-check");
 
         assertThat(ids()).isEqualTo("2 3");
+    }
+
+    @Test
+    void aRowOfTheHistoryEntersByNoCommand() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        attach("--replace --accept-other-rows").text();
+        run("schema add-column port.calls note string").text();
+        Path same = Files.writeString(home.resolve("same.csv"), "id,port\n9,Aden\n3,Tema\n");
+        for (String command : List.of("ingest", "load")) {
+            run(command, CALLS, same).assertFailed(ExitCode.FAILED, "id=3 of 'history', which would show twice");
+        }
+        run("sql", "INSERT INTO port.calls VALUES (3, 'Tema', NULL)").assertFailed(ExitCode.FAILED, "would show twice");
+        assertThat(ids()).isEqualTo("1 2 3");
+
+        ingest(3);
+        run("sql", "INSERT INTO port.calls VALUES (3, 'Tema', 'again')").text();
+        attach("--replace --no-check").text();
+        run("ingest", CALLS, same).text();
+        assertThat(ids()).isEqualTo("1 2 3 3 3 3 9");
+    }
+
+    @Test
+    void aProducersRowWithAKeyOfTheHistoryShowsInTheHealth() throws IOException {
+        ingest(7);
+        var ours = client.cut(TableName.parse(CALLS)).join().table();
+        try (Stores stores = new Stores()) {
+            OverlapWatch watch = new OverlapWatch(WorkerContext.of(client, stores, ours.name(), "watch"));
+            watch.drain();
+            assertThat(watch.concerns()).isEmpty();
+
+            stores.log(ours, ours.source("log")).append(0, List.of("{\"id\": 2}".getBytes(UTF_8)));
+            run("publisher --once", CALLS).text();
+            move("files").text();
+            try (FedcatProcess unused = new FedcatProcess(cluster, "workers " + CALLS)) {
+                await().atMost(Duration.ofSeconds(90))
+                        .untilAsserted(() ->
+                                assertThat(run("table health port").out()).contains("failing", "id=2 of 'history'"));
+            }
+            watch.drain();
+            assertThat(watch.concerns()).hasSize(1);
+
+            run("sql", "DELETE FROM port.calls WHERE id = 2 AND \"origin-source\" IS NOT NULL")
+                    .text();
+            watch.drain();
+            assertThat(watch.concerns()).isEmpty();
+
+            // An idle table asks no store.
+            Files.delete(Path.of(attachedPointer().path().replaceFirst("^file:", "")));
+            watch.drain();
+        }
     }
 
     @Test

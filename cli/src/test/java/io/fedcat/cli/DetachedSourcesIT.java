@@ -71,7 +71,10 @@ class DetachedSourcesIT extends OnOneNode {
                             "table detach @ rows")
                     .forEach(line -> Run.of(catalog + line.replace("@", table)).text());
 
-            assertThat(Run.of(catalog + "verify", table).text()).contains("uncertain", "below format level 15");
+            assertThat(Run.of(catalog + "verify", table)
+                            .assertFailed(ExitCode.UNCERTAIN, "nothing can tell")
+                            .out())
+                    .contains("uncertain", "below format level 15");
         }
     }
 

@@ -7,6 +7,7 @@ import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -292,7 +293,11 @@ public final class Statements {
                 }
             }
         }
-        return changes.build();
+        RowChanges inserted = changes.build();
+        AttachedRows history = AttachedRows.of(contexts.apply(table.name()).stores(), table);
+        inserted.added().forEach(history::add);
+        history.requireNone();
+        return inserted;
     }
 
     private List<String> namesOf(String select, CutSource under) {

@@ -102,6 +102,10 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
                                 ? " has faults"
                                 : " could not be checked in full. End the cause above, and run this again"));
             }
+            if (found.affected().containsKey(Finding.Kind.UNCERTAIN)) {
+                throw ExitCode.UNCERTAIN.failure(
+                        "nothing can tell whether %s has lost rows. Compare it with their source".formatted(table));
+            }
         }
     }
 

@@ -11,6 +11,8 @@ public enum ExitCode {
     UNAVAILABLE(5),
     /** In place of {@link #USAGE} and {@link #REFUSED}, which say that nothing has changed, once something has. */
     PARTLY_DONE(6),
+    /** A check has found no fault, and cannot rule one out. */
+    UNCERTAIN(7),
     /** All that fedcat can do is done, and the result is not whole. The output names the rest. */
     OUT_OF_REACH(8);
 

@@ -75,7 +75,7 @@ final class IcebergAttachment {
     // It saves reading the keys of every source; the time that this takes was not measured. It is off because rows that
     // two sources hold would be counted twice. Turn it on if keys may rightly repeat, or if the table is too large to
     // read and you know that they do not. See journal/bugs/catalog/an-attachment-doubled-rows.md.
-    @Option(names = "--no-check", description = "Do not look for its rows in the table's other sources first.")
+    @Option(names = "--no-check", description = "Do not look for its rows in the table's other sources, now or later.")
     boolean skipCheck;
 
     // It saves reading the files whose pages have no CRC to their ends, now and once in each reader. It is off because
@@ -161,7 +161,7 @@ final class IcebergAttachment {
 
     private SourceSpec specOf(Table table, ExistingTable existing) {
         return new ColumnMatcher(
-                        follow && !skipCheck ? existing.comparingKeys() : existing,
+                        (follow || takesNotes()) && !skipCheck ? existing.comparingKeys() : existing,
                         table,
                         ColumnOptions.required("--map", fields),
                         absent)

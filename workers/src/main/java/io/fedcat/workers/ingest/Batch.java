@@ -1,5 +1,6 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.stores.error.StoreException;
@@ -34,6 +35,17 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
         ColumnValues values = new ColumnValues(schema);
         for (int i = 0; i < rows.size(); i++) {
             fit(i, values);
+        }
+    }
+
+    /** Checks that a table's attached history, which has this schema, shows none of them. */
+    void requireNew(AttachedRows history, Schema schema) {
+        if (history.isNeeded()) {
+            ColumnValues values = new ColumnValues(schema);
+            history.add(IntStream.range(0, rows.size())
+                    .mapToObj(i -> fit(i, values))
+                    .toList());
+            history.requireNone();
         }
     }
 

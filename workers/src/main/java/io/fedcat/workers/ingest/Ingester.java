@@ -1,5 +1,6 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -56,6 +57,7 @@ public final class Ingester {
     public void write(List<? extends Map<String, ?>> rows) {
         Table table = catalog.table();
         Batch batch = new Batch(rows, 0, ingested);
+        batch.requireNew(AttachedRows.of(context.stores(), table), table.schema());
         switch (table.source(source).kind()) {
             case LOG -> append(batch, table);
             case ROWS -> {

@@ -1,5 +1,6 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -31,6 +32,7 @@ public final class ResumableIngest {
     private final RunAge age;
 
     private @Nullable BatchWriter writer;
+    private @Nullable AttachedRows history;
     private long rowsDone;
     private long rowsFound;
     private @Nullable String warning;
@@ -179,6 +181,9 @@ public final class ResumableIngest {
     private void write(Input input, BatchWriter batches, Overlaps overlaps) {
         try {
             overlaps.requireNone(input.batch());
+            Table table = catalog.table();
+            history = history != null && history.isOf(table) ? history : AttachedRows.of(context.stores(), table);
+            input.batch().requireNew(history, table.schema());
         } catch (StoreException refusal) {
             resumable = false;
             if (batches.held().says().wroteNothing()) {

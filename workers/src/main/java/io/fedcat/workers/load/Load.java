@@ -155,7 +155,7 @@ public final class Load {
             }
             List<Section> next = firstCommitOf(left);
             AtomicLong done = new AtomicLong(weightOf(input) - weightOf(left));
-            try (Staging staging = new Staging(table)) {
+            try (Staging staging = new Staging(context.stores(), table)) {
                 List<DataFile> staged = staging.stage(
                         next.stream()
                                 .flatMap(section -> section.pieces().stream())

@@ -1,9 +1,11 @@
 package io.fedcat.workers.load;
 
+import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
@@ -30,9 +32,11 @@ final class Staging implements AutoCloseable {
     private final Path directory;
     private final Table table;
     private final Projection columns;
+    private final AttachedRows history;
     private final ParquetFiles parquet = ParquetFiles.load();
 
-    Staging(Table table) throws IOException {
+    Staging(Stores stores, Table table) throws IOException {
+        this.history = AttachedRows.of(stores, table);
         this.table = table;
         this.columns = Projection.all(table, Editor.homeOf(table));
         this.directory = TemporaryDirectories.create("load").toRealPath();
@@ -80,9 +84,13 @@ final class Staging implements AutoCloseable {
     }
 
     private List<DataFile> write(List<Supplier<BatchReader>> files) {
-        return Load.THREADS.map(files.size(), file -> write(files.get(file).get())).stream()
+        List<DataFile> staged = Load.THREADS
+                .map(files.size(), file -> write(files.get(file).get()))
+                .stream()
                 .flatMap(List::stream)
                 .toList();
+        history.requireNone();
+        return staged;
     }
 
     /** They make one file, unless a piece that could not be cut is far larger than planned. */
@@ -91,6 +99,7 @@ final class Staging implements AutoCloseable {
         AtomicLong room = new AtomicLong();
         BatchReader counted = rows.map(batch -> {
             room.addAndGet(-batch.heapBytes());
+            history.add(batch);
             return batch;
         });
         try (rows) {

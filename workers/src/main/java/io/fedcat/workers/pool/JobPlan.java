@@ -12,6 +12,7 @@ import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.follow.LakeFollower;
 import io.fedcat.workers.inspect.Inspector;
+import io.fedcat.workers.inspect.OverlapWatch;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Pace;
 import io.fedcat.workers.move.Route;
@@ -89,6 +90,9 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
                                 .map(source -> Optional.ofNullable(source.move()))
                                 .toList()),
                 Inspector::new));
+        if (OverlapWatch.isNeededFor(table)) {
+            plans.add(new JobPlan("check against attached history", JobKind.COLLECT, locations, OverlapWatch::new));
+        }
         plans.add(collector(locations));
         return plans;
     }

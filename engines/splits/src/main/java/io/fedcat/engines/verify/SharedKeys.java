@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -64,6 +65,16 @@ public final class SharedKeys {
         return count(stores, table, attached, List.of(table.source(attached.name())));
     }
 
+    /** The splits of the table's own sources that may have a key within the bounds of an attached one. */
+    static List<Split> ownSplitsBeside(Stores stores, Table table, Source history) {
+        if (table.sources().stream().allMatch(source -> source.showsAttachedTable() || source.isUnwritten())) {
+            return List.of();
+        }
+        SharedKeys keys = new SharedKeys(stores, table);
+        List<DataFile> files = keys.filesOf(List.of(history));
+        return files.isEmpty() ? List.of() : keys.splitsOf(source -> !source.showsAttachedTable(), files);
+    }
+
     private static long count(Stores stores, Table table, SourceSpec attached, List<Source> compared) {
         List<Source> others = table.sources().stream()
                 .filter(source -> !source.name().equals(attached.name()))
@@ -81,7 +92,9 @@ public final class SharedKeys {
         List<DataFile> files = keys.filesOf(List.of(history)).stream()
                 .filter(file -> !known.contains(file.path()))
                 .toList();
-        List<Split> present = files.isEmpty() ? List.of() : keys.splitsBeside(history, files);
+        List<Split> present = files.isEmpty()
+                ? List.of()
+                : keys.splitsOf(source -> !source.name().equals(history.name()), files);
         if (present.isEmpty()) {
             return 0;
         }
@@ -131,8 +144,8 @@ public final class SharedKeys {
                 .toList();
     }
 
-    /** Those of the other sources that may have a key within the bounds of some files. */
-    private List<Split> splitsBeside(Source history, List<DataFile> files) {
+    /** Those of some sources that may have a key within the bounds of some files. */
+    private List<Split> splitsOf(Predicate<Source> sources, List<DataFile> files) {
         List<Filter> bounds = new ArrayList<>();
         for (Column column : scan.columns()) {
             List<DataFile.Range> ranges = files.stream()
@@ -146,8 +159,7 @@ public final class SharedKeys {
                 bounds.add(Filter.compare(column, Filter.Operator.AT_MOST, all.most()));
             }
         }
-        try (Stream<Split> splits = scan.where(new Filter.And(bounds))
-                .splitsThroughCache(stores, source -> !source.name().equals(history.name()))) {
+        try (Stream<Split> splits = scan.where(new Filter.And(bounds)).splitsThroughCache(stores, sources)) {
             return splits.toList();
         }
     }

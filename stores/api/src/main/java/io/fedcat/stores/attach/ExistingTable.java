@@ -68,7 +68,7 @@ public record ExistingTable(
         return with(pointer.with(sums));
     }
 
-    /** Has a follower take no snapshot whose new files share a key with another source. */
+    /** Has a follower take no snapshot whose new files share a key with another source, and has new rows compared with it. */
     public ExistingTable comparingKeys() {
         return with(pointer.withMore(Map.of(FieldNotes.COMPARES_KEYS, ManifestListPointer.NO_FIELD)));
     }

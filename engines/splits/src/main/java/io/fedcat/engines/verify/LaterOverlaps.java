@@ -1,0 +1,59 @@
+package io.fedcat.engines.verify;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Compares the keys of a table's own rows with its attached history, as {@link Overlaps} does, but all of them and a part at a time. It does not read
+ * a split again that had none of the history's. Whoever replaces a snapshot compares its new files. One thread may use it.
+ */
+public final class LaterOverlaps {
+    /** So that a part is done long before its cut may be collected. */
+    private static final long ROWS_PER_PART = 4_000_000;
+
+    /**
+     * @param row one whose key another source has too, for people
+     * @param hasMore whether a part is left to compare
+     */
+    public record Result(Optional<String> row, boolean hasMore) {}
+
+    private final Set<Split> clean = new HashSet<>();
+
+    public Result compareNextPart(Stores stores, Table table) {
+        Set<Split> own = new LinkedHashSet<>();
+        AttachedRows.comparedIn(table)
+                .forEach(history -> own.addAll(SharedKeys.ownSplitsBeside(stores, table, history)));
+        clean.retainAll(own);
+        own.removeAll(clean);
+        TableScan scan = TableScan.of(table).select(Overlaps.comparedColumns(table));
+        AttachedRows history = new AttachedRows(stores, table, scan.columns());
+        List<Split> part = new ArrayList<>();
+        long rows = 0;
+        for (Iterator<Split> next = own.iterator(); next.hasNext() && rows < ROWS_PER_PART; ) {
+            Split split = next.next();
+            try (BatchReader batches = scan.batches(stores, split)) {
+                for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                    history.add(batch);
+                }
+            }
+            part.add(split);
+            rows += split.mostRows();
+        }
+        Optional<String> row = history.takeFound();
+        if (row.isEmpty()) {
+            clean.addAll(part);
+        }
+        return new Result(row, row.isEmpty() && part.size() < own.size());
+    }
+}
