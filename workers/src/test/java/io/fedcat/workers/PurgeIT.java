@@ -17,6 +17,7 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.FileInventory;
@@ -42,13 +43,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +104,69 @@ class PurgeIT extends OnOwnCatalog {
 
         assertThat(purge().stuck()).isEmpty();
         assertThat(holders(FILES, "")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void plainIcebergIsRefusedWhileAFileHasDeadRows(boolean diedAfterTheFold) {
+        insert("plain", 1, 2, 3, 4, 5, 6, 7, 8, 9);
+        if (diedAfterTheFold) {
+            shipments.fold();
+            assertThat(plainRows()).isEqualTo(9);
+        }
+        delete(2);
+        shipments.fold();
+        assertThatThrownBy(this::plainRows).hasMessageContaining("has-deleted-rows--query-it-through-fedcat");
+        long closedAt = shipments.table().changedAt();
+        shipments.fold();
+        assertThat(shipments.table().changedAt()).isEqualTo(closedAt);
+
+        insert("plain", 10);
+        shipments.fold();
+        awaitHorizon();
+        shipments.collect();
+        assertThatThrownBy(this::plainRows).hasMessageContaining("first-run-fedcat-purge");
+        Table table = shipments.table();
+        assertThat(shipments.scan(table)).hasSize(9);
+        assertThat(shipments
+                        .stores()
+                        .files(table, table.source(FILES))
+                        .remains(table.source(FILES).files())
+                        .lost())
+                .isEmpty();
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(plainRows()).isEqualTo(9);
+    }
+
+    private long plainRows() {
+        Source files = shipments.table().source(FILES);
+        String metadata = files.location() + "/"
+                + Objects.requireNonNull(files.files().snapshot()).metadata();
+        FileIO io = new FileIO() {
+            @Override
+            public InputFile newInputFile(String path) {
+                return org.apache.iceberg.Files.localInput(path);
+            }
+
+            @Override
+            public OutputFile newOutputFile(String path) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void deleteFile(String path) {
+                throw new UnsupportedOperationException();
+            }
+        };
+        return StreamSupport.stream(
+                        new BaseTable(new StaticTableOperations(metadata, io), "plain")
+                                .newScan()
+                                .planFiles()
+                                .spliterator(),
+                        false)
+                .mapToLong(task -> task.file().recordCount())
+                .sum();
     }
 
     @Test

@@ -227,6 +227,12 @@ public interface FileStore extends Store {
      */
     Optional<ExistingTable> inspectLater(Snapshot attached, String metadata);
 
+    /** Whether an engine that opens the snapshot's metadata by itself is refused. It asks the store nothing. */
+    boolean isClosedToPlainReaders(Snapshot snapshot);
+
+    /** Writes a snapshot with the same files, which such engines can or cannot read. So it is with those that are made from it. */
+    Snapshot closedToPlainReaders(long token, Projection columns, Snapshot base, boolean closed);
+
     SumFiles sumFiles();
 
     /** Tells an attached table's store where its checksums are. The table's newest definition counts, since its file store may have moved. */

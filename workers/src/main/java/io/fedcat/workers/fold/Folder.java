@@ -21,6 +21,7 @@ import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class Folder extends Worker {
     private final long targetBytes;
     private final boolean rewrites;
     private final DeadShare deadShare;
+    private final PlainReaders plainReaders;
 
     /** What a compaction depends on. */
     private record Seen(Snapshot snapshot, Edits edits) {}
@@ -69,6 +71,7 @@ public final class Folder extends Worker {
         this.deadShare = deadShare;
         this.rewrites = rewrites;
         this.catalog = new TableClient(context);
+        this.plainReaders = new PlainReaders(context.stores(), catalog);
         this.source = source;
         this.targetBytes = targetBytes;
     }
@@ -78,7 +81,8 @@ public final class Folder extends Worker {
         isHeldUp = false;
         Table before = catalog.table();
         if (before.source(source).writableFiles().manifests().isEmpty()
-                && toCompact(before).isEmpty()) {
+                && toCompact(before).isEmpty()
+                && !plainReaders.mustChange(before, before.source(source))) {
             return false;
         }
         Optional<Turn> taken = Turn.tryTake(context, source, ClaimKind.WRITE, LaneSet.NONE);
@@ -88,7 +92,26 @@ public final class Folder extends Worker {
         }
         try (Turn turn = taken.get()) {
             Table table = turn.table();
-            return fold(turn, table) && compact(turn, turn.table());
+            if (!fold(turn, table)) {
+                return false;
+            }
+            boolean compacted = compact(turn, turn.table());
+            closeOrOpen(turn, turn.table());
+            return compacted;
+        }
+    }
+
+    private void closeOrOpen(Turn turn, Table table) {
+        if (plainReaders.mustChange(table, table.source(source))) {
+            Snapshot base = Objects.requireNonNull(table.source(source).files().snapshot());
+            boolean closes = !store(table).isClosedToPlainReaders(base);
+            Snapshot next = store(table).closedToPlainReaders(turn.token(), columns(table), base, closes);
+            swap(
+                    turn,
+                    table,
+                    List.of(),
+                    next,
+                    (closes ? "closed" : "opened") + " the snapshot to plain Iceberg readers");
         }
     }
 

@@ -68,7 +68,8 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
 
     private Set<String> filesOf(TableMetadata folded) {
         try {
-            Snapshot pointer = new Snapshot(folded.currentSnapshot().snapshotId(), folded.metadataFileLocation(), 0);
+            Snapshot pointer = new Snapshot(
+                    DeadEnd.snapshotBefore(folded).orElseThrow().snapshotId(), folded.metadataFileLocation(), 0);
             return new Remains(io, layout)
                     .of(new FileBounds(pointer, List.of())).files().stream()
                             .map(file -> Layout.nameOf(file.path()))

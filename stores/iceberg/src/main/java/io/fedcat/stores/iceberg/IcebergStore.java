@@ -482,6 +482,19 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public boolean isClosedToPlainReaders(Snapshot snapshot) {
+        return DeadEnd.isIn(snapshot.metadata());
+    }
+
+    @Override
+    public Snapshot closedToPlainReaders(long token, Projection columns, Snapshot base, boolean closed) {
+        admit(token);
+        StoredSnapshot stored = load(base);
+        return attempt(
+                "fold", () -> readBack.snapshot(next(token, columns, stored).closed(closed), stored.listings(), 0));
+    }
+
+    @Override
     public OptionalLong scrubbedAt(Snapshot snapshot) {
         StoredSnapshot stored = load(snapshot);
         return stored.manifestPaths().allMatch(path -> layout.isOwn(layout.resolve(path)))

@@ -6,6 +6,7 @@ import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
@@ -58,6 +59,8 @@ final class NextSnapshot implements TableOperations {
     private final long schemaId;
     private String salvage;
     private TableMetadata current;
+    private boolean closed;
+    private final Optional<String> deadEnd;
 
     NextSnapshot(
             FileIO io, Layout layout, String owner, long token, Projection columns, @Nullable StoredSnapshot base) {
@@ -65,6 +68,9 @@ final class NextSnapshot implements TableOperations {
         this.layout = layout;
         this.token = token;
         this.schemaId = columns.schemaId();
+        Optional<String> earlier = Optional.ofNullable(base).flatMap(stored -> DeadEnd.listOf(stored.table()));
+        this.closed = earlier.isPresent();
+        this.deadEnd = earlier.filter(layout::isOwn);
         this.salvage =
                 base == null ? "" : lastSalvageIn(String.valueOf(base.table().metadataFileLocation()));
         TableMetadata.Builder table = base == null ? TableMetadata.buildFromEmpty(FORMAT_VERSION) : from(base);
@@ -89,6 +95,12 @@ final class NextSnapshot implements TableOperations {
     static String lastSalvageIn(String metadata) {
         Matcher part = SALVAGE.matcher(Layout.nameOf(metadata));
         return part.find() ? part.group() : "";
+    }
+
+    /** The same files, with or without a {@link DeadEnd}. Every other snapshot is as its base was. */
+    Snapshot closed(boolean toPlainReaders) {
+        closed = toPlainReaders;
+        return save(table().newFastAppend());
     }
 
     NextSnapshot asSalvage() {
@@ -202,8 +214,18 @@ final class NextSnapshot implements TableOperations {
                         .filter(old -> old.snapshotId() != id)
                         .toList())
                 .build();
+        TableMetadata condensed = FormerTypes.condensedIn(alone);
+        boolean hasDeadEnd = closed
+                && (deadEnd.isPresent()
+                        || !alone.currentSnapshot().allManifests(io()).isEmpty());
         String path = StoredSnapshot.write(
-                io, FormerTypes.condensedIn(alone), suffix -> layout.newMetadataFile(token, salvage + suffix));
+                io,
+                hasDeadEnd
+                        ? DeadEnd.addTo(
+                                condensed,
+                                deadEnd.orElseGet(() -> DeadEnd.writeList(io, layout, token, alone.currentSnapshot())))
+                        : condensed,
+                suffix -> layout.newMetadataFile(token, salvage + (hasDeadEnd ? DeadEnd.MARK : "") + suffix));
         return new Snapshot(id, layout.relative(path), schemaId);
     }
 

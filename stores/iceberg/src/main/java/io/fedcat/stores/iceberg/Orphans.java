@@ -116,6 +116,7 @@ final class Orphans {
     private void spare(Snapshot pointer) {
         StoredSnapshot stored = StoredSnapshot.load(io, layout.resolve(pointer.metadata()), pointer.id());
         spare(pointer.metadata());
+        DeadEnd.listOf(stored.table()).ifPresent(this::spare);
         if (stored.snapshot().manifestListLocation() != null) {
             spare(stored.snapshot().manifestListLocation());
         }

@@ -116,7 +116,7 @@ final class Remains {
             return Optional.empty();
         }
         org.apache.iceberg.Snapshot snapshot =
-                StoredSnapshot.readMetadata(io, path).currentSnapshot();
+                DeadEnd.snapshotBefore(StoredSnapshot.readMetadata(io, path)).orElse(null);
         return snapshot != null && census.has(snapshot.manifestListLocation())
                 ? Optional.of(StoredSnapshot.load(io, path, snapshot.snapshotId()))
                 : Optional.empty();

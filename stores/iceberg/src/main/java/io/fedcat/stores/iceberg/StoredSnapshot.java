@@ -35,7 +35,8 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
      */
     static String write(FileIO io, TableMetadata table, UnaryOperator<String> newPath) {
         byte[] json = TableMetadataParser.toJson(table).getBytes(UTF_8);
-        String path = newPath.apply(suffix(io, json, table.currentSnapshot()));
+        String path =
+                newPath.apply(suffix(io, json, DeadEnd.snapshotBefore(table).orElseThrow()));
         try (OutputStream out = io.newOutputFile(path).create()) {
             out.write(json);
         } catch (IOException e) {

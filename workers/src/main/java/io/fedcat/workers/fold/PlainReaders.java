@@ -1,0 +1,61 @@
+package io.fedcat.workers.fold;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.turn.TableClient;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An engine that opens a snapshot's metadata by itself knows nothing of dead rows. So a snapshot is closed to such engines while its files have any. */
+final class PlainReaders {
+    private final Stores stores;
+    private final TableClient catalog;
+    private boolean mayClose;
+
+    /** What was last found to be as it should. */
+    private List<Object> right = List.of();
+
+    PlainReaders(Stores stores, TableClient catalog) {
+        this.stores = stores;
+        this.catalog = catalog;
+    }
+
+    /** Whether the snapshot is open and must be closed, or the other way round. */
+    boolean mustChange(Table table, Source source) {
+        Snapshot snapshot = source.files().snapshot();
+        if (snapshot == null || right.equals(List.of(snapshot, table.edits()))) {
+            return false;
+        }
+        FileStore store = stores.files(table, source);
+        if (store.isClosedToPlainReaders(snapshot)
+                != (!table.edits().dead().isEmpty() && mayClose() && hasDead(table, source, snapshot))) {
+            return true;
+        }
+        right = mayClose ? List.of(snapshot, table.edits()) : List.of();
+        return false;
+    }
+
+    /** An earlier release could neither salvage nor export such a store. */
+    private boolean mayClose() {
+        mayClose = mayClose || catalog.level().has(FormatLevel.LEVEL_18);
+        return mayClose;
+    }
+
+    private boolean hasDead(Table table, Source source, Snapshot snapshot) {
+        DeadSet dead = stores.deadRows().of(table);
+        Projection none = Projection.of(table, source, List.of());
+        try (Stream<DataFile> files =
+                stores.files(table, source).plan(new FileBounds(snapshot, List.of()), none, none, any -> true)) {
+            return files.anyMatch(file -> dead.mostIn(file) > 0
+                    && !stores.deadRows().mask(table, source, file).isEmpty());
+        }
+    }
+}
