@@ -71,7 +71,7 @@ public final class Folder extends Worker {
         this.deadShare = deadShare;
         this.rewrites = rewrites;
         this.catalog = new TableClient(context);
-        this.plainReaders = new PlainReaders(context.stores(), catalog);
+        this.plainReaders = new PlainReaders(context.stores(), catalog, deadShare.isOfAPurge());
         this.source = source;
         this.targetBytes = targetBytes;
     }

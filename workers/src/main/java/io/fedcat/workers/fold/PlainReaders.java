@@ -6,7 +6,6 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
-import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Projection;
@@ -18,12 +17,15 @@ import java.util.stream.Stream;
 final class PlainReaders {
     private final Stores stores;
     private final TableClient catalog;
+    private final boolean onlyOpens;
     private boolean mayClose;
 
     /** What was last found to be as it should. */
     private List<Object> right = List.of();
 
-    PlainReaders(Stores stores, TableClient catalog) {
+    /** @param onlyOpens for a purge, which does no work for later deaths */
+    PlainReaders(Stores stores, TableClient catalog, boolean onlyOpens) {
+        this.onlyOpens = onlyOpens;
         this.stores = stores;
         this.catalog = catalog;
     }
@@ -34,12 +36,14 @@ final class PlainReaders {
         if (snapshot == null || right.equals(List.of(snapshot, table.edits()))) {
             return false;
         }
-        FileStore store = stores.files(table, source);
-        if (store.isClosedToPlainReaders(snapshot)
-                != (!table.edits().dead().isEmpty() && mayClose() && hasDead(table, source, snapshot))) {
+        boolean closed = stores.files(table, source).isClosedToPlainReaders(snapshot);
+        if (!closed && (table.edits().dead().isEmpty() || onlyOpens || !mayClose())) {
+            return false;
+        }
+        if (closed != hasDead(table, source, snapshot)) {
             return true;
         }
-        right = mayClose ? List.of(snapshot, table.edits()) : List.of();
+        right = List.of(snapshot, table.edits());
         return false;
     }
 

@@ -17,6 +17,7 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -87,8 +88,7 @@ public final class SharedKeys {
         if (others.stream().allMatch(source -> source.bounds().equals(FileBounds.NONE))) {
             return 0;
         }
-        Set<String> known = new SharedKeys(stores, table)
-                .filesOf(compared).stream().map(DataFile::path).collect(Collectors.toSet());
+        Set<String> known = new SharedKeys(stores, table).pathsOf(compared);
         List<DataFile> files = keys.filesOf(List.of(history)).stream()
                 .filter(file -> !known.contains(file.path()))
                 .toList();
@@ -133,6 +133,15 @@ public final class SharedKeys {
             }
         }
         return hashes.build();
+    }
+
+    /** Once their owner has expired the snapshot, all files count as new. */
+    private Set<String> pathsOf(List<Source> attached) {
+        try {
+            return filesOf(attached).stream().map(DataFile::path).collect(Collectors.toSet());
+        } catch (MissingDataException expired) {
+            return Set.of();
+        }
     }
 
     private List<DataFile> filesOf(List<Source> sources) {
