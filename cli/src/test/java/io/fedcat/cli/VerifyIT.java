@@ -208,14 +208,14 @@ class VerifyIT extends OnOneNode {
     }
 
     @Test
-    void aVersionFromBeforeTheDetachOfARowStorePasses() {
+    void aVersionFromBeforeTheDetachOfARowStoreIsUncertain() {
         moveToTheRowStore();
         run("mover --once --from rows --to files --leave 0s --every 0s", context.table())
                 .text();
         long before = client.cut(context.table()).join().version();
         run("table detach", context.table(), "rows").text();
 
-        assertThat(verify("--at=" + before).text()).contains("files 10", "cannot tell");
+        assertThat(verify("--at=" + before).assertFailed(ExitCode.UNCERTAIN, "nothing can tell").out()).contains("files 10", "cannot tell");
     }
 
     @Test

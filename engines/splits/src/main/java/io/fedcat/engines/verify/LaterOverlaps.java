@@ -1,5 +1,8 @@
 package io.fedcat.engines.verify;
 
+import io.fedcat.model.change.LaneRange;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
@@ -28,19 +31,19 @@ public final class LaterOverlaps {
      */
     public record Result(Optional<String> row, boolean hasMore) {}
 
-    private final Set<Split> clean = new HashSet<>();
+    private final Set<Object> clean = new HashSet<>();
 
     public Result compareNextPart(Stores stores, Table table) {
-        Set<Split> own = new LinkedHashSet<>();
+        Map<Object, Split> own = new LinkedHashMap<>();
         AttachedRows.comparedIn(table)
-                .forEach(history -> own.addAll(SharedKeys.ownSplitsBeside(stores, table, history)));
-        clean.retainAll(own);
-        own.removeAll(clean);
+                .forEach(history -> SharedKeys.ownSplitsBeside(stores, table, history).forEach(split -> own.put(nameOf(split), split)));
+        clean.retainAll(own.keySet());
+own.keySet().removeAll(clean);
         TableScan scan = TableScan.of(table).select(Overlaps.comparedColumns(table));
         AttachedRows history = new AttachedRows(stores, table, scan.columns());
         List<Split> part = new ArrayList<>();
         long rows = 0;
-        for (Iterator<Split> next = own.iterator(); next.hasNext() && rows < ROWS_PER_PART; ) {
+        for (Iterator<Split> next = own.values().iterator(); next.hasNext() && rows < ROWS_PER_PART; ) {
             Split split = next.next();
             try (BatchReader batches = scan.batches(stores, split)) {
                 for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
@@ -52,8 +55,22 @@ public final class LaterOverlaps {
         }
         Optional<String> row = history.takeFound();
         if (row.isEmpty()) {
-            clean.addAll(part);
+            part.forEach(split -> clean.add(nameOf(split)));
         }
         return new Result(row, row.isEmpty() && part.size() < own.size());
+    }
+
+    /** Without revisions, which change with every write to a lane, while its rows keep their keys. */
+    private static Object nameOf(Split split) {
+        if (split instanceof Split.OfFile file) {
+            return file.file().path();
+        }
+        List<LaneRange> ranges = split instanceof Split.OfCache cached
+                ? cached.ranges()
+                : split instanceof Split.OfLanes lanes ? lanes.ranges() : List.of(((Split.OfLane) split).range());
+        return List.of(
+                split.source(),
+                split instanceof Split.OfCache cached ? cached.file().path() : "",
+                ranges.stream().map(range -> LaneRange.of(range.lane(), range.from(), range.to())).toList());
     }
 }
