@@ -215,7 +215,10 @@ class VerifyIT extends OnOneNode {
         long before = client.cut(context.table()).join().version();
         run("table detach", context.table(), "rows").text();
 
-        assertThat(verify("--at=" + before).assertFailed(ExitCode.UNCERTAIN, "nothing can tell").out()).contains("files 10", "cannot tell");
+        assertThat(verify("--at=" + before)
+                        .assertFailed(ExitCode.UNCERTAIN, "nothing can tell")
+                        .out())
+                .contains("files 10", "cannot tell");
     }
 
     @Test

@@ -1,10 +1,8 @@
 package io.fedcat.engines.verify;
 
-import io.fedcat.model.change.LaneRange;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Batch;
@@ -12,8 +10,9 @@ import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -36,9 +35,10 @@ public final class LaterOverlaps {
     public Result compareNextPart(Stores stores, Table table) {
         Map<Object, Split> own = new LinkedHashMap<>();
         AttachedRows.comparedIn(table)
-                .forEach(history -> SharedKeys.ownSplitsBeside(stores, table, history).forEach(split -> own.put(nameOf(split), split)));
+                .forEach(history -> SharedKeys.ownSplitsBeside(stores, table, history)
+                        .forEach(split -> own.put(nameOf(split), split)));
         clean.retainAll(own.keySet());
-own.keySet().removeAll(clean);
+        own.keySet().removeAll(clean);
         TableScan scan = TableScan.of(table).select(Overlaps.comparedColumns(table));
         AttachedRows history = new AttachedRows(stores, table, scan.columns());
         List<Split> part = new ArrayList<>();
@@ -71,6 +71,8 @@ own.keySet().removeAll(clean);
         return List.of(
                 split.source(),
                 split instanceof Split.OfCache cached ? cached.file().path() : "",
-                ranges.stream().map(range -> LaneRange.of(range.lane(), range.from(), range.to())).toList());
+                ranges.stream()
+                        .map(range -> LaneRange.of(range.lane(), range.from(), range.to()))
+                        .toList());
     }
 }

@@ -2,12 +2,12 @@ package io.fedcat.stores.iceberg;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.SelfContainedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.Snapshot;
@@ -55,7 +55,7 @@ final class DeadEnd {
     static String writeList(FileIO io, Layout layout, long token, Snapshot real) {
         String path = layout.newMetadataFile(token, MARK);
         try (InputStream in = io.newInputFile(real.manifestListLocation()).newStream();
-                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>());
+                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new SelfContainedReader<>());
                 DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
             GenericRecord entry = entries.next();
             entry.put("manifest_path", layout.metadataDirectory() + REASON);
