@@ -1048,6 +1048,15 @@ components:
           items: {$ref: "#/components/schemas/Mark"}
         move: {$ref: "#/components/schemas/MovePolicy"}
         bad_records: {$ref: "#/components/schemas/BadRecords"}
+        new_fields:
+          description: What becomes of the fields of a log that no column reads. Only a client of format level 18 gets a table that has it.
+          type: object
+          required: [policy]
+          properties:
+            policy: {$ref: "#/components/schemas/NewFields"}
+            known: {$ref: "#/components/schemas/KnownFields"}
+            dropped: {type: array, items: {type: integer, format: int64}, description: Digests of the fields that columns have had. They count as known.}
+            added: {type: integer, description: How many columns `add_fields` has added since the policy was set.}
         marker:
           description: Of a row or file store. Until the source has been written, a writer must first find `fedcat-store-MARKER` there.
           type: string
@@ -1171,6 +1180,8 @@ components:
         - $ref: "#/components/schemas/RelocateSource"
         - $ref: "#/components/schemas/AddLanes"
         - $ref: "#/components/schemas/SetBadRecords"
+        - $ref: "#/components/schemas/SetNewFields"
+        - $ref: "#/components/schemas/AddFields"
         - $ref: "#/components/schemas/SetMovePolicy"
         - $ref: "#/components/schemas/SetUpsert"
         - $ref: "#/components/schemas/SetLayout"
@@ -1418,6 +1429,8 @@ components:
           additionalProperties: {$ref: "#/components/schemas/Text"}
         move: {$ref: "#/components/schemas/MovePolicy"}
         bad_records: {$ref: "#/components/schemas/BadRecords"}
+        new_fields: {$ref: "#/components/schemas/NewFields"}
+        known_fields: {$ref: "#/components/schemas/KnownFields"}
     ExistingSnapshot:
       description: A snapshot of somebody else's Iceberg table. The source that shows it takes no hand-off and no fold.
       type: object
@@ -1496,6 +1509,44 @@ components:
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/Identifier"}
         bad_records: {$ref: "#/components/schemas/BadRecords"}
+    NewFields:
+      description: What becomes of the fields of a log that no column reads. Left out, it is `report`. It needs format level 18.
+      enum: [report, add, ignore]
+    KnownFields:
+      description: Paths of a record's value that are never added, kept or reported. It needs format level 18.
+      type: array
+      maxItems: 32768
+      items: {$ref: "#/components/schemas/Text"}
+    SetNewFields:
+      description: Changes both under a new schema id, and counts the added columns from 0 again. It ends the log's write claims.
+      type: object
+      required: [type, table, schema_id, source, new_fields]
+      properties:
+        type: {const: set_new_fields}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+        new_fields: {$ref: "#/components/schemas/NewFields"}
+        known_fields: {$ref: "#/components/schemas/KnownFields"}
+    AddFields:
+      description: Adds columns for a log whose policy is `add`, up to 256 in all, and none for a known field. It needs `pool` or `alter`, and format level 18.
+      type: object
+      required: [type, table, schema_id, source, fields]
+      properties:
+        type: {const: add_fields}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+        fields:
+          type: array
+          minItems: 1
+          items:
+            type: object
+            required: [column, type, field]
+            properties:
+              column: {$ref: "#/components/schemas/Identifier"}
+              type: {$ref: "#/components/schemas/ColumnType"}
+              field: {$ref: "#/components/schemas/Text", description: From which the log reads it in the records that it has yet to publish.}
     SetMovePolicy:
       description: Changes where and when a source's rows move, under a new schema id.
       type: object
@@ -1896,7 +1947,7 @@ components:
       required: [name, status, sources]
       properties:
         name: {$ref: "#/components/schemas/TableName"}
-        status: {enum: [failing, unattended, stale, late, paused, unmonitored, healthy], description: See monitoring.md.}
+        status: {enum: [failing, unattended, stale, late, paused, incomplete, unmonitored, healthy], description: See monitoring.md.}
         pool: {$ref: "#/components/schemas/Text", description: The worker pool that runs the table.}
         bad_records: {type: integer, format: int64, description: How many its publishers have ever set aside.}
         sources: {type: array, items: {$ref: "#/components/schemas/SourceHealth"}}

@@ -24,13 +24,16 @@ import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.access.Secret;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SetNewFields;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -49,13 +52,16 @@ import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +110,30 @@ class AccessTest {
         assertRefused(submit(pool, attaching(3, "", true)), FORBIDDEN);
         assertRefused(submit(writer, attaching(3, "&follow=a", true)), FORBIDDEN);
         submit(pool, attaching(3, "&follow=a", true)).orThrow();
+    }
+
+    @Test
+    void aPoolMayOnlyAddColumnsAndOnlyWhereTheDefinitionAsksForIt() {
+        Identity pool = principal("pool", Privilege.POOL, "tidewater");
+        Identity writer = principal("writer", WRITE, "tidewater");
+        Supplier<Commit> adding = () -> Commit.of(
+                "test",
+                new AddFields(
+                        EVENTS,
+                        f.schemaId(),
+                        "log",
+                        List.of(new AddFields.Added("coupon", ColumnType.parse("string"), "coupon"))));
+        Commit asking =
+                Commit.of("test", new SetNewFields(EVENTS, f.schemaId(), "log", NewFields.Policy.ADD, List.of()));
+
+        assertRefused(submit(pool, adding.get()), ErrorCode.BAD_MAPPING);
+        assertRefused(submit(pool, asking), FORBIDDEN);
+        operate(asking);
+        assertRefused(submit(writer, adding.get()), FORBIDDEN);
+        submit(pool, adding.get()).orThrow();
+        assertRefused(
+                submit(pool, Commit.of("test", new Alter(EVENTS, f.schemaId(), List.of(Fixture.add("other"))))),
+                FORBIDDEN);
     }
 
     @Test

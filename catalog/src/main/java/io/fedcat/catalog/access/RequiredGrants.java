@@ -2,6 +2,7 @@ package io.fedcat.catalog.access;
 
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
@@ -57,6 +58,10 @@ public final class RequiredGrants {
         }
         if (change instanceof AttachSource attach && attach.follows() && rights.has(Privilege.POOL, change.table())) {
             // Permission asks for more unless the source was followed already.
+            return;
+        }
+        if (change instanceof AddFields && rights.has(Privilege.POOL, change.table())) {
+            // Its own rule refuses it unless the table's definition asks for it.
             return;
         }
         if (change instanceof AddLanes && rights.has(Privilege.ALTER, change.table())) {

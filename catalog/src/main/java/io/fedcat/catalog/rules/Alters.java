@@ -6,6 +6,7 @@ import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.RetiredKeys;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
@@ -14,6 +15,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.KeyedDefinition;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Changes a table's columns and the mapping of every source in one step. */
@@ -54,16 +57,48 @@ final class Alters {
         List<String> done = new ArrayList<>();
         alter.edits().forEach(edit -> done.add(editing.edit(edit)));
 
-        List<Source> sources =
-                editing.mappings.values().stream().map(MappingEditor::build).toList();
-        Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
+        boolean movesKeys = alter.edits().stream()
+                .anyMatch(edit -> edit instanceof SchemaEdit.Drop || edit instanceof SchemaEdit.Remap);
+        editing.define(source -> movesKeys ? NewFieldRules.rereadingTheRest(source, draft.version()) : source);
+        return new History.Note("alter", 0, Summaries.firstFew(done));
+    }
+
+    static History.Note apply(Draft draft, AddFields add) {
+        TableState state = draft.get(add.table());
+        SchemaFit.requireReplaceable(state.table(), add.schemaId(), draft.version());
+        NewFields setting = NewFieldRules.after(state, add);
+        Alters editing = new Alters(state, draft);
+        List<String> done = new ArrayList<>();
+        add.fields().forEach(field -> done.add(editing.addField(add.source(), field)));
+        editing.define(source -> source.name().equals(add.source()) ? source.taking(setting) : source);
+        return new History.Note("alter", 0, Summaries.firstFew(done));
+    }
+
+    private void define(UnaryOperator<Source> lastStep) {
+        List<Source> sources = mappings.values().stream()
+                .map(MappingEditor::build)
+                .map(lastStep)
+                .toList();
+        Table altered = Definitions.redefined(table, draft.version(), columns.build(), sources);
         KeyedDefinition.require(altered);
-        TableState next = state.with(altered, editing.columns.lastId()).with(editing.retired);
-        for (Map.Entry<String, MappingEditor> mapping : editing.mappings.entrySet()) {
+        TableState next = before.with(altered, columns.lastId()).with(retired);
+        for (Map.Entry<String, MappingEditor> mapping : mappings.entrySet()) {
             next = next.withMarks(mapping.getKey(), mapping.getValue().marks());
         }
-        draft.define(next);
-        return new History.Note("alter", 0, Summaries.firstFew(done));
+        draft.define(NewFieldRules.withDropped(next));
+    }
+
+    private String addField(String log, AddFields.Added field) {
+        Column added = columns.add(field.column(), field.type(), false);
+        boolean besideAttached = table.sources().stream().anyMatch(Source::showsAttachedTable);
+        mappings.forEach((source, mapping) -> {
+            if (source.equals(log)) {
+                mapping.addAt(added, field.field(), draft.level());
+            } else {
+                mapping.add(added, "", besideAttached, table.schema().recordFormat(), formerKeys());
+            }
+        });
+        return "add %s %.200s for a new field".formatted(added.name(), added.type());
     }
 
     /** Makes one edit, and says what it was. */

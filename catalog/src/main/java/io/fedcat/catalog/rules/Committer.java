@@ -7,6 +7,7 @@ import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.tables.PublishedTable;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
@@ -24,6 +25,7 @@ import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SetBadRecords;
 import io.fedcat.model.change.SetLayout;
 import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.change.SetNewFields;
 import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.error.CatalogException;
@@ -137,6 +139,10 @@ public final class Committer {
             return Definitions.relocate(draft, relocate);
         } else if (change instanceof SetBadRecords set) {
             return Definitions.setBadRecords(draft, set);
+        } else if (change instanceof SetNewFields set) {
+            return NewFieldRules.set(draft, set);
+        } else if (change instanceof AddFields add) {
+            return Alters.apply(draft, add);
         } else if (change instanceof SetMovePolicy set) {
             return Definitions.setMovePolicy(draft, set);
         } else if (change instanceof SetLayout set) {

@@ -370,7 +370,8 @@ final class Definitions {
     }
 
     /** An alter is spared this check, which reads the whole table. */
-    private static void define(Draft draft, TableState state) {
+    private static void define(Draft draft, TableState defined) {
+        TableState state = NewFieldRules.withDropped(defined);
         KeyedDefinition.require(state.table());
         for (Source source : state.table().sources()) {
             if (source.move() != null) {

@@ -94,6 +94,15 @@ final class MappingEditor {
         }
     }
 
+    /** Maps a log's new column to a key that its records may have from the published ends on. */
+    void addAt(Column column, String name, FormatLevel level) {
+        map(column, name, level);
+        byColumn.put(new Field(column.id(), name, version, false));
+        marks = marks.added(column.id(), source.lanes().end());
+        unmarked.remove(column.id());
+        marked.add(column.id());
+    }
+
     /** Maps a column to a field that may hold values already. */
     void map(Column column, String name, FormatLevel level) {
         if (source.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_12)) {
@@ -101,6 +110,9 @@ final class MappingEditor {
                 throw ErrorCode.BAD_MAPPING.exception(
                         "expected for '%s' in '%s' %s; found '%s'", column.name(), source.name(), expected, name);
             });
+        }
+        if (source.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_18)) {
+            NewFieldRules.requireSetting(source, name);
         }
         // Paimon numbers its fields from 0.
         if (!(name.equals("0") && source.showsAttachedTable() && level.has(FormatLevel.LEVEL_12))) {

@@ -27,7 +27,7 @@ final class Sources {
 
     /** Every field is exposed, so that no work done before the source was attached can apply to it. */
     static Source of(SourceSpec spec, Table table, long version, FormatLevel level) {
-        Source unmapped = withBounds(spec, version);
+        Source unmapped = NewFieldRules.defined(withBounds(spec, version), spec);
         Map<String, String> named = new TreeMap<>();
         spec.mapping().forEach((column, field) -> {
             if (named.put(ColumnEditor.key(column), field) != null) {

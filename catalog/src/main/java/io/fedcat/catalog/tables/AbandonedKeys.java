@@ -21,7 +21,7 @@ public record AbandonedKeys(TreePSet<Long> digests) {
         return hasOverflowed() || (!digests.isEmpty() && digests.contains(digestOf(key)));
     }
 
-    private boolean hasOverflowed() {
+    public boolean hasOverflowed() {
         return digests.size() > Limits.ABANDONED_KEYS;
     }
 

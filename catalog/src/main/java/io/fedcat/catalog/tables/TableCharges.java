@@ -10,6 +10,7 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.ManifestList;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import java.io.IOException;
 import java.util.List;
@@ -92,6 +93,7 @@ record TableCharges(Shares definitions, Shares workingState) {
         return was.name() == is.name()
                 && was.location() == is.location()
                 && was.move() == is.move()
+                && was.newFields() == is.newFields()
                 && was.mapping() == is.mapping()
                 && was.marks() == is.marks()
                 && lanesOf(was) == lanesOf(is);
@@ -112,7 +114,17 @@ record TableCharges(Shares definitions, Shares workingState) {
                 + (source.move() == null ? 0 : Shares.bytesOf(source.move().to()))
                 + 2 * PackedList.of(Field.PACKING, source.mapping()).bytes()
                 + 2 * source.marks().bytes()
+                + bytesOf(source.newFields())
                 + LANE_BYTES * lanesOf(source);
+    }
+
+    private static long bytesOf(@Nullable NewFields setting) {
+        return setting == null
+                ? 0
+                : ITEM_BYTES * (1L + setting.dropped().size())
+                        + setting.known().stream()
+                                .mapToLong(TableCharges::itemWith)
+                                .sum();
     }
 
     private static long workingStateOf(Source source) {

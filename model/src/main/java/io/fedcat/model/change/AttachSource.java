@@ -79,9 +79,9 @@ public record AttachSource(
     @Override
     public FormatLevel level() {
         if (!newFrom.isEmpty()) {
-            return FormatLevel.LEVEL_14;
+            return FormatLevel.LEVEL_14.max(source.level());
         }
-        return noticed ? FormatLevel.LEVEL_12 : source.level();
+        return noticed ? FormatLevel.LEVEL_12.max(source.level()) : source.level();
     }
 
     @Override

@@ -8,11 +8,13 @@ import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  *     {@linkplain Source#marker marker} that was left there.
  * @param move absent if no worker pool is to move the source's rows
  * @param badRecords of a log; absent for {@code stop}
+ * @param newFields of a log; absent for {@code report}
+ * @param knownFields see {@link NewFields#known}. Those that a column reads may be among them.
  */
 public record SourceSpec(
         String name,
@@ -44,7 +48,9 @@ public record SourceSpec(
         @Omittable Map<String, String> mapping,
         @Omittable @Nullable String identity,
         @Omittable @Nullable MovePolicy move,
-        @Omittable @Nullable BadRecords badRecords) {
+        @Omittable @Nullable BadRecords badRecords,
+        @Omittable NewFields.@Nullable Policy newFields,
+        @Omittable List<String> knownFields) {
     /** What the marker of a row or file store looks like. */
     public static final Pattern MARKER = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
@@ -85,6 +91,7 @@ public record SourceSpec(
         Limits.atMost("fields in a mapping", mapping.size(), Limits.COLUMNS_PER_TABLE);
         mapping.keySet().forEach(column -> Limits.identifier("a column name", column));
         mapping.values().forEach(field -> Limits.text("a field", field));
+        knownFields = NewFields.requirePaths(knownFields);
         mapping = Collections.unmodifiableSortedMap(new TreeMap<>(mapping));
     }
 
@@ -100,7 +107,7 @@ public record SourceSpec(
             Map<String, String> mapping,
             @Nullable String identity,
             @Nullable MovePolicy move) {
-        this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, move, null);
+        this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, move, null, null, List.of());
     }
 
     /** A source with no identity and no move policy. */
@@ -118,6 +125,9 @@ public record SourceSpec(
 
     /** See {@link io.fedcat.model.change.Change#level}. */
     public FormatLevel level() {
+        if (newFields != null || !knownFields.isEmpty()) {
+            return FormatLevel.LEVEL_18;
+        }
         return badRecords == null ? FormatLevel.OLDEST : FormatLevel.LEVEL_12;
     }
 
@@ -141,27 +151,87 @@ public record SourceSpec(
 
     public SourceSpec startingAt(LaneVector positions) {
         return new SourceSpec(
-                name, kind, location, lanes, positions, snapshot, fieldOffset, mapping, identity, move, badRecords);
+                name,
+                kind,
+                location,
+                lanes,
+                positions,
+                snapshot,
+                fieldOffset,
+                mapping,
+                identity,
+                move,
+                badRecords,
+                newFields,
+                knownFields);
     }
 
     public SourceSpec identifiedAs(String newIdentity) {
         return new SourceSpec(
-                name, kind, location, lanes, start, snapshot, fieldOffset, mapping, newIdentity, move, badRecords);
+                name,
+                kind,
+                location,
+                lanes,
+                start,
+                snapshot,
+                fieldOffset,
+                mapping,
+                newIdentity,
+                move,
+                badRecords,
+                newFields,
+                knownFields);
     }
 
     public SourceSpec at(String newLocation) {
         return new SourceSpec(
-                name, kind, newLocation, lanes, start, snapshot, fieldOffset, mapping, identity, move, badRecords);
+                name,
+                kind,
+                newLocation,
+                lanes,
+                start,
+                snapshot,
+                fieldOffset,
+                mapping,
+                identity,
+                move,
+                badRecords,
+                newFields,
+                knownFields);
     }
 
     public SourceSpec moving(@Nullable MovePolicy newMove) {
         return new SourceSpec(
-                name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, newMove, badRecords);
+                name,
+                kind,
+                location,
+                lanes,
+                start,
+                snapshot,
+                fieldOffset,
+                mapping,
+                identity,
+                newMove,
+                badRecords,
+                newFields,
+                knownFields);
     }
 
     public SourceSpec with(@Nullable BadRecords newBadRecords) {
         return new SourceSpec(
-                name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, move, newBadRecords);
+                name,
+                kind,
+                location,
+                lanes,
+                start,
+                snapshot,
+                fieldOffset,
+                mapping,
+                identity,
+                move,
+                newBadRecords,
+                newFields,
+                knownFields);
     }
 
     /** A marker becomes part of a file's or a schema's name, so it can be nothing but a UUID. */
@@ -181,5 +251,22 @@ public record SourceSpec(
                             + " Put those in the file that FEDCAT_STORES_FILE names",
                     name);
         }
+    }
+
+    public SourceSpec taking(NewFields.Policy policy, List<String> known) {
+        return new SourceSpec(
+                name,
+                kind,
+                location,
+                lanes,
+                start,
+                snapshot,
+                fieldOffset,
+                mapping,
+                identity,
+                move,
+                badRecords,
+                policy,
+                known);
     }
 }

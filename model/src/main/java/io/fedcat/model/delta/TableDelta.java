@@ -20,6 +20,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -57,6 +58,7 @@ public final class TableDelta {
     private static final int HAS_MOVE = 1;
     private static final int HAS_MARKER = 2;
     private static final int SETS_ASIDE = 4;
+    private static final int HAS_NEW_FIELDS = 8;
 
     /** Added to the count of a keyed table's sources. */
     private static final int KEYED = 64;
@@ -171,7 +173,8 @@ public final class TableDelta {
                     marks,
                     old.move(),
                     old.marker(),
-                    old.badRecords());
+                    old.badRecords(),
+                    old.newFields());
         }
         return new Table(base.name(), id, changedAt, schema, List.of(sources), catalogId);
     }
@@ -180,6 +183,7 @@ public final class TableDelta {
         return a.name().equals(b.name())
                 && a.kind() == b.kind()
                 && a.badRecords() == b.badRecords()
+                && Objects.equals(a.newFields(), b.newFields())
                 && a.location().equals(b.location())
                 && a.fieldOffset() == b.fieldOffset()
                 && Objects.equals(a.move(), b.move())
@@ -191,7 +195,7 @@ public final class TableDelta {
         SourceKind kind = in.oneOf(KINDS);
         String location = in.text();
         int fieldOffset = in.upTo(Integer.MAX_VALUE);
-        int flags = in.upTo(HAS_MOVE | HAS_MARKER | SETS_ASIDE);
+        int flags = in.upTo(HAS_MOVE | HAS_MARKER | SETS_ASIDE | HAS_NEW_FIELDS);
         MovePolicy move = (flags & HAS_MOVE) == 0
                 ? null
                 : new MovePolicy(in.text(), new TimeSpan(in.number()), new TimeSpan(in.number()));
@@ -206,7 +210,8 @@ public final class TableDelta {
                 MarkChain.NONE,
                 move,
                 marker,
-                (flags & SETS_ASIDE) == 0 ? null : BadRecords.SET_ASIDE);
+                (flags & SETS_ASIDE) == 0 ? null : BadRecords.SET_ASIDE,
+                (flags & HAS_NEW_FIELDS) == 0 ? null : NewFields.read(in));
     }
 
     private static void writeOptions(ByteWriter out, Source source) {
@@ -214,12 +219,16 @@ public final class TableDelta {
         String marker = source.marker();
         out.number((move == null ? 0 : HAS_MOVE)
                 | (marker == null ? 0 : HAS_MARKER)
-                | (source.setsAside() ? SETS_ASIDE : 0));
+                | (source.setsAside() ? SETS_ASIDE : 0)
+                | (source.newFields() == null ? 0 : HAS_NEW_FIELDS));
         if (move != null) {
             out.text(move.to()).number(move.leave().ms()).number(move.every().ms());
         }
         if (marker != null) {
             out.text(marker);
+        }
+        if (source.newFields() != null) {
+            source.newFields().write(out);
         }
     }
 

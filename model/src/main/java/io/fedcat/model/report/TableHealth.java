@@ -33,6 +33,8 @@ public record TableHealth(
         LATE,
         /** Collectors wait for a backup, or withhold a trim, so the stores grow. */
         PAUSED,
+        /** Producers send fields that no column reads, so their values are lost once the log is trimmed. */
+        INCOMPLETE,
         /** No pool has reported on the table, so nothing is known of its stores. */
         UNMONITORED,
         HEALTHY;

@@ -43,7 +43,9 @@ public record LogField(Part part, String path, Format format) {
         DEBEZIUM_DECIMAL,
         /** As Kafka's serializers of numbers write them. */
         BIG_ENDIAN,
-        JSON_TEXT;
+        JSON_TEXT,
+        /** Those keys of a JSON object that no column reads, as JSON text. */
+        RECORD_REST;
 
         /** In a nested column, it applies to each value of such a kind. */
         public boolean gives(ColumnType.Kind kind) {
@@ -53,7 +55,7 @@ public record LogField(Part part, String path, Format format) {
                 case IN_UTC -> kind == ColumnType.Kind.TIMESTAMPTZ;
                 case DEBEZIUM_DECIMAL -> kind == ColumnType.Kind.DECIMAL;
                 case BIG_ENDIAN -> kind == ColumnType.Kind.INT || kind == ColumnType.Kind.LONG;
-                case JSON_TEXT -> kind == ColumnType.Kind.STRING;
+                case JSON_TEXT, RECORD_REST -> kind == ColumnType.Kind.STRING;
             };
         }
     }
@@ -81,12 +83,16 @@ public record LogField(Part part, String path, Format format) {
 
     /** Readers of level 11 would take any other for a path, and find nulls. */
     public static FormatLevel levelOf(String name) {
+        if (parse(name).format() == Format.RECORD_REST) {
+            return FormatLevel.LEVEL_18;
+        }
         return parse(name).isPath() ? FormatLevel.OLDEST : FormatLevel.LEVEL_12;
     }
 
     /** Every name that reads this path of a record's value. */
     public static Stream<String> namesOf(String path) {
         return Arrays.stream(Format.values())
+                .filter(format -> format != Format.RECORD_REST)
                 .map(format -> format == Format.PLAIN ? path : nameOf(format) + "(" + path + ")");
     }
 
@@ -109,14 +115,20 @@ public record LogField(Part part, String path, Format format) {
                     .formatted(names(Part.values()), names(Format.values())));
         }
         boolean givesInner = format != Format.JSON_TEXT
+                && format != Format.RECORD_REST
                 && format != Format.BIG_ENDIAN
                 && type.descendants()
                         .anyMatch(inner -> format.gives(inner.type().kind()));
         if (!format.gives(kind) && !givesInner) {
             return Optional.of("a format that gives a value of the type " + type);
         }
+        if (format == Format.RECORD_REST && part != Part.VALUE) {
+            return Optional.of("a path of the value in record_rest()");
+        }
         boolean isSound = switch (part) {
-            case VALUE -> format != Format.BIG_ENDIAN && (!path.isEmpty() || format == Format.JSON_TEXT);
+            case VALUE ->
+                format != Format.BIG_ENDIAN
+                        && (!path.isEmpty() || format == Format.JSON_TEXT || format == Format.RECORD_REST);
             case RECORD_KEY -> format != Format.BIG_ENDIAN || path.isEmpty();
             case RECORD_HEADER -> !path.isEmpty();
             case RECORD_TIMESTAMP ->
@@ -137,9 +149,11 @@ public record LogField(Part part, String path, Format format) {
                 .findAny();
     }
 
+    /** A refusal's text is replicated, so it lists only what every level has. */
     private static String names(Enum<?>[] constants) {
         return Arrays.stream(constants)
                 .skip(1)
+                .filter(constant -> constant != Format.RECORD_REST)
                 .map(constant -> nameOf(constant) + "()")
                 .collect(Collectors.joining(" "));
     }

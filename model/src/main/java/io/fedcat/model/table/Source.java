@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param marker the UUID of the empty marker that was left in a row or file store when the source was given its location. Until
  *     the source has been written, nothing else tells the store from an empty mount point. It too changes only with the schema.
  * @param badRecords absent unless a log sets them aside. It too changes only with the schema.
+ * @param newFields absent for the {@linkplain NewFields#DEFAULT default}. It too changes only with the schema.
  */
 public record Source(
         String name,
@@ -31,7 +32,8 @@ public record Source(
         @Omittable MarkChain marks,
         @Omittable @Nullable MovePolicy move,
         @Omittable @Nullable String marker,
-        @Omittable @Nullable BadRecords badRecords) {
+        @Omittable @Nullable BadRecords badRecords,
+        @Omittable @Nullable NewFields newFields) {
     /**
      * Columns that an attached Iceberg table lacks, and columns that are added later, get field ids above this one. Its owner
      * counts up from 1, so no later snapshot gives those ids a meaning.
@@ -54,7 +56,7 @@ public record Source(
             MarkChain marks,
             @Nullable MovePolicy move,
             @Nullable String marker) {
-        this(name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, null);
+        this(name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, null, null);
     }
 
     /** A source with no move policy and no marker. */
@@ -66,12 +68,12 @@ public record Source(
             List<Field> mapping,
             Bounds bounds,
             MarkChain marks) {
-        this(name, kind, location, fieldOffset, mapping, bounds, marks, null, null, null);
+        this(name, kind, location, fieldOffset, mapping, bounds, marks, null, null, null, null);
     }
 
     /** A source with no marks, no move policy and no marker. */
     public Source(String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
-        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE, null, null, null);
+        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE, null, null, null, null);
     }
 
     /**
@@ -179,33 +181,57 @@ public record Source(
     }
 
     public Source with(Bounds newBounds) {
-        return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks, move, marker, badRecords);
+        return new Source(
+                name, kind, location, fieldOffset, mapping, newBounds, marks, move, marker, badRecords, newFields);
     }
 
     public Source with(List<Field> newMapping, MarkChain newMarks) {
-        return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks, move, marker, badRecords);
+        return new Source(
+                name, kind, location, fieldOffset, newMapping, bounds, newMarks, move, marker, badRecords, newFields);
     }
 
     public Source at(String newLocation) {
-        return new Source(name, kind, newLocation, fieldOffset, mapping, bounds, marks, move, marker, badRecords);
+        return new Source(
+                name, kind, newLocation, fieldOffset, mapping, bounds, marks, move, marker, badRecords, newFields);
     }
 
     public Source moving(@Nullable MovePolicy newMove) {
-        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, newMove, marker, badRecords);
+        return new Source(
+                name, kind, location, fieldOffset, mapping, bounds, marks, newMove, marker, badRecords, newFields);
     }
 
     /** The source with this as a log's identity, or as another store's marker. */
     public Source identifiedAs(@Nullable String identity) {
         return kind == SourceKind.LOG
                 ? with(new LaneBounds(lanes().start(), lanes().end(), lanes().revision(), identity))
-                : new Source(name, kind, location, fieldOffset, mapping, bounds, marks, move, identity, badRecords);
+                : new Source(
+                        name,
+                        kind,
+                        location,
+                        fieldOffset,
+                        mapping,
+                        bounds,
+                        marks,
+                        move,
+                        identity,
+                        badRecords,
+                        newFields);
     }
 
     public Source with(@Nullable BadRecords newBadRecords) {
-        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, newBadRecords);
+        return new Source(
+                name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, newBadRecords, newFields);
     }
 
     public boolean setsAside() {
         return badRecords == BadRecords.SET_ASIDE;
+    }
+
+    public Source taking(@Nullable NewFields fields) {
+        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, badRecords, fields);
+    }
+
+    public boolean addsFields() {
+        return newFields != null && newFields.policy() == NewFields.Policy.ADD;
     }
 }

@@ -45,6 +45,11 @@ public record Table(
 
     /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
+        for (int i = 0; i < sources.size(); i++) {
+            if (sources.get(i).newFields() != null) {
+                return FormatLevel.LEVEL_18;
+            }
+        }
         Upsert upsert = schema.upsert();
         if ((upsert != null && upsert.nulls() != null) || sources.stream().anyMatch(Source::hasOnlyListedSums)) {
             return FormatLevel.LEVEL_18;

@@ -1,6 +1,7 @@
 package io.fedcat.server.admission;
 
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
@@ -83,7 +84,7 @@ public final class HeapLimiter {
                     bytes += (long) BYTES_PER_LANE * source.lanes()
                             + (long) BYTES_PER_FIELD * create.columns().size();
                 }
-            } else if (change instanceof Alter || change instanceof AttachSource) {
+            } else if (change instanceof Alter || change instanceof AddFields || change instanceof AttachSource) {
                 bytes += BYTES_PER_ALTER;
             }
         }

@@ -2,7 +2,7 @@
 import {html} from './dom.js';
 import {badge, duration, grid, note, number, panel} from './parts.js';
 
-const TONES = {failing: 'bad', unattended: 'bad', stale: 'warning', late: 'warning', paused: 'warning', unmonitored: 'plain', healthy: 'good'};
+const TONES = {failing: 'bad', unattended: 'bad', stale: 'warning', late: 'warning', paused: 'warning', incomplete: 'warning', unmonitored: 'plain', healthy: 'good'};
 
 const worst = (table, lag) => Math.max(0, ...table.sources.map(source => source[lag] ?? 0));
 const link = table => html('a', {href: `#${new URLSearchParams({table: table.name})}`}, table.name);

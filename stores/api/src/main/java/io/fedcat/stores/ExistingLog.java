@@ -31,6 +31,8 @@ public record ExistingLog(String identity, LaneVector start, List<String> warnin
                         source.mapping(),
                         identity,
                         source.move(),
-                        source.badRecords());
+                        source.badRecords(),
+                        source.newFields(),
+                        source.knownFields());
     }
 }

@@ -61,7 +61,7 @@ public record Encoded(Object value, Format format, @Nullable Integer scale) {
         }
         try {
             return switch (format) {
-                case PLAIN, BIG_ENDIAN, JSON_TEXT -> found;
+                case PLAIN, BIG_ENDIAN, JSON_TEXT, RECORD_REST -> found;
                 case EPOCH_DAYS -> sinceEpoch(found, MICROS_PER_DAY, 1, type);
                 case EPOCH_SECONDS -> sinceEpoch(found, 1_000_000, 1, type);
                 case EPOCH_MILLIS -> sinceEpoch(found, 1000, 1, type);
