@@ -20,4 +20,6 @@ The lane stops at the start of its round, as for a misfit, so the table shows no
 A row that passes through a taken key was always listed. It would now stop a deferrable table again and again. So it is in no doubt once the source has had two rows of a key, unless a statement wrote the earlier row.
 The other reading needs a delete that Debezium never sent, and then the table had that stale row before.
 
+A stopped lane can hold a truncation back while the others publish a later snapshot, whose rows have no order. The truncation took those in silence. The table now marks its latest snapshot's place, and such a truncation is in doubt.
+
 A salvage cannot wait for an operator, so it sets doubts aside.

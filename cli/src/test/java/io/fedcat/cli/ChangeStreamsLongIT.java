@@ -383,6 +383,21 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
         run("verify shop.paused").text();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"long", "string"})
+    void norOneWhoseKeyIsUnclear(String type) throws IOException {
+        String name = "unclear_" + type;
+        createKeyed(name, 1, "{name: id, type: %s, key: true}".formatted(type), "{}");
+        run("table upsert --off --forget-deletes shop." + name).text();
+        try (Producer<String, String> producer = producer()) {
+            send(producer, name, 0, "{\"sku\": 1}", rowWithId("1"));
+            send(producer, name, 0, "{\"sku\": 1}", null);
+        }
+        assertThat(publishedRows(name)).containsExactly("1");
+        assertThat(run("table upsert --drop-duplicates shop." + name).err())
+                .contains("whose key is unclear", "--rows-as-they-are");
+    }
+
     @Test
     void aTombstoneMayNameTheKeyColumns() throws IOException {
         createKeyed(

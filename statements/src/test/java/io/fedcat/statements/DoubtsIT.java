@@ -120,6 +120,20 @@ class DoubtsIT extends KeyedTables {
     }
 
     @Test
+    void andATruncationThatALaterSnapshotHasOvertaken() {
+        send(row("r", 30, 1, "later"));
+        publisher.close();
+        append(1, List.of(change("t", 20, "")));
+        send();
+        assertThat(rows()).containsExactly("1:later");
+        assertThat(obstacle()).contains("a later snapshot", "send the table again");
+
+        acceptDoubts();
+        send(row("r", 40, 1, "again"));
+        assertThat(rows()).containsExactly("1:again");
+    }
+
+    @Test
     void aSnapshotsDefaultWaitsUntilTheDefinitionVouchesForIt() {
         send(ofSnapshot(7, 1, "'paid'"));
         send(ofSnapshot(7, 2, "'new'"));

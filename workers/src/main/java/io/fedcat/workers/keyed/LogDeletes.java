@@ -28,12 +28,18 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The deletes that a keyed table's log still holds for it. They matter for rows that were not in the table when they arrived. */
 public final class LogDeletes {
     enum Reach {
         PUBLISHED,
         ALL
+    }
+
+    interface Action {
+        /** @param literal see {@link ChangeRecords#literalKey} */
+        void accept(Key key, Version delete, @Nullable Key literal);
     }
 
     private final Schema schema;
@@ -51,7 +57,8 @@ public final class LogDeletes {
                 stores,
                 table,
                 Reach.ALL,
-                (key, delete) ->
+                Undecodable.PASS_OVER_MISFITS,
+                (key, delete, literal) ->
                         (delete.order().isKnown() ? ordered : unordered).merge(key, delete, LogDeletes::laterOf));
     }
 
@@ -69,7 +76,7 @@ public final class LogDeletes {
     }
 
     /** Whether a delete came after a row. It is empty if neither their orders nor a shared lane tell. */
-    static Optional<Boolean> follows(Version delete, Version row) {
+    private static Optional<Boolean> follows(Version delete, Version row) {
         if (delete.order().isKnown() && !delete.order().tiesWith(row.order())) {
             return Optional.of(delete.order().isAbove(row.order()));
         }
@@ -83,12 +90,14 @@ public final class LogDeletes {
                 .map(origin -> origin.position() <= at.position());
     }
 
-    static void forEach(Stores stores, Table table, Reach reach, BiConsumer<Key, Version> action) {
+    static void forEach(Stores stores, Table table, Reach reach, Undecodable misfits, Action action) {
         KeyReader keys = new KeyReader(table.schema(), KeyReader.columnsOf(table.schema()));
-        read(stores, table, reach, (format, records) -> {
-            Batch deletes = format.normalized(records).filter(row -> format.op(records, row) == ChangeOp.DELETE);
+        read(stores, table, reach, misfits, (format, records) -> {
+            Batch decoded = records.filter(row -> format.op(records, row) == ChangeOp.DELETE);
+            Batch deletes = format.normalized(decoded);
             for (int row = 0; row < deletes.size(); row++) {
-                action.accept(keys.key(deletes, row), keys.version(deletes, row));
+                action.accept(
+                        keys.key(deletes, row), keys.version(deletes, row), format.literalKey(decoded, row, keys));
             }
         });
     }
@@ -117,6 +126,7 @@ public final class LogDeletes {
                     stores,
                     table,
                     Reach.PUBLISHED,
+                    Undecodable.PASS_OVER_MISFITS,
                     (format, records) -> IntStream.range(0, records.size())
                             .filter(row -> wanted.contains(records.origin(row)) && format.sentAtMs(records, row) >= 0)
                             .forEach(row -> found.put(records.origin(row), format.sentAtMs(records, row))));
@@ -124,7 +134,8 @@ public final class LogDeletes {
         return found;
     }
 
-    private static void read(Stores stores, Table table, Reach reach, BiConsumer<ChangeRecords, Batch> action) {
+    private static void read(
+            Stores stores, Table table, Reach reach, Undecodable misfits, BiConsumer<ChangeRecords, Batch> action) {
         for (Source log : table.sources()) {
             if (log.kind() != SourceKind.LOG
                     || log.lanes().end().equals(LaneVector.zeros(log.lanes().count()))) {
@@ -134,7 +145,7 @@ public final class LogDeletes {
             ChangeRecords format = ChangeRecords.ofKeys(table, log);
             for (LaneRange range : heldOf(store, log.lanes(), reach)) {
                 ChangeRound.drain(
-                        store.batches(range, format.decoded().asking(Undecodable.PASS_OVER_MISFITS)),
+                        store.batches(range, format.decoded().asking(misfits)),
                         records -> action.accept(format, records));
             }
         }

@@ -378,7 +378,7 @@ public final class Resolution {
     private void put(
             Key key, Precedence.Change change, Version record, @Nullable Version live, Batch decoded, int row) {
         if (change.op() == ChangeOp.READ) {
-            truncations.noteSnapshot(record.origin(), change.after());
+            truncations.noteSnapshot(record, change.after());
         }
         if (live != null && record.order().isAbove(live.order())) {
             if (change.op() == ChangeOp.CREATE) {

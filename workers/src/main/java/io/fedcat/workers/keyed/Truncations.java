@@ -17,12 +17,18 @@ final class Truncations {
     private static final String PERHAPS_TRUNCATED =
             "expected to tell whether it came before a truncation of its own order; found that in another lane. If it is set aside, have the source send that key's row again";
 
+    private static final String PERHAPS_A_LATER_SNAPSHOT =
+            "expected to tell which rows of snapshots came before a truncation; found that a later snapshot has been published. If it is set aside, it takes them all, so have the source send the table again";
+
+    private static final Key LATEST_SNAPSHOT = Mark.SNAPSHOT_AT.of(Mark.TABLE);
     private static final Key LANE_OF_THE_LAST = Mark.TRUNCATED_IN.of(Mark.TABLE);
 
     private final Source log;
     private final KeyStates states;
     private final LaneValues<Order> placesOfSnapshots;
     private final RecordsInDoubt doubts;
+    private final Order publishedSnapshot;
+    private Order latestSnapshot;
     private Order last;
 
     /** That of the last truncation, if it is new in this round, or -1. */
@@ -33,6 +39,8 @@ final class Truncations {
         this.log = round.log();
         this.states = states;
         this.placesOfSnapshots = new LaneValues<>(log.name());
+        this.publishedSnapshot = states.markOf(LATEST_SNAPSHOT).orElse(Order.NONE);
+        this.latestSnapshot = publishedSnapshot;
         this.last = states.markOf(Mark.TRUNCATED.of(Mark.TABLE)).orElse(Order.NONE);
     }
 
@@ -59,8 +67,12 @@ final class Truncations {
     }
 
     /** A snapshot's row has no order to show that it came after a truncation. */
-    void noteSnapshot(Origin record, Order place) {
-        placesOfSnapshots.put(record, place);
+    void noteSnapshot(Version record, Order place) {
+        placesOfSnapshots.put(record.origin(), place);
+        if (!record.order().isKnown() && log.lanes().count() > 1 && place.isAbove(latestSnapshot)) {
+            states.mark(LATEST_SNAPSHOT, place);
+            latestSnapshot = place;
+        }
     }
 
     void apply(Version truncation) {
@@ -71,6 +83,9 @@ final class Truncations {
             states.killAll(row -> true);
         } else if (!last.isAbove(order)) {
             boolean isNew = order.isAbove(last);
+            if (isNew && publishedSnapshot.isAbove(order)) {
+                doubts.add(at, PERHAPS_A_LATER_SNAPSHOT);
+            }
             states.killAll(row -> row.order().tiesWith(order)
                     ? precedes(row.origin(), at, isNew)
                     : isNew

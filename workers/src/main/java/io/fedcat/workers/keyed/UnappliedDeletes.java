@@ -6,7 +6,9 @@ import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
@@ -45,6 +47,14 @@ final class UnappliedDeletes {
     private final Comparator<Version> byAge;
     private final Map<Key, History> histories = new LinkedHashMap<>();
 
+    /** A tombstone's key that looks like JSON may be meant as text. These have no field for the key column, so they must be. */
+    private final Set<Key> needARow = new HashSet<>();
+
+    /** The others, as text. A row with such a key would leave open which is meant. */
+    private final Set<Key> mustHaveNoRow = new HashSet<>();
+
+    private volatile boolean hasUnreadKeys;
+
     /** The deletes that are no tombstones. A plain table shows each as a row. */
     private final DeadSet shown;
 
@@ -58,11 +68,22 @@ final class UnappliedDeletes {
         this.appliesAll = appliesAll;
         this.byAge = Duplicates.byAge(keyed);
         DeadSet dead = stores.deadRows().of(keyed);
+        Undecodable misfits = (lane, position, why, raw) -> {
+            if (why instanceof MisfitException
+                    && keyed.sources().stream()
+                            .noneMatch(log -> dead.contains(new Origin(log.name(), lane, position)))) {
+                hasUnreadKeys = true;
+            }
+            return why instanceof MisfitException;
+        };
         DeadSet.Builder all = new DeadSet.Builder();
         if (keyed.schema().recordFormat() == Upsert.Format.PLAIN) {
-            LogDeletes.forEach(stores, keyed, LogDeletes.Reach.PUBLISHED, (key, delete) -> {
+            LogDeletes.forEach(stores, keyed, LogDeletes.Reach.PUBLISHED, misfits, (key, delete, literal) -> {
                 if (!dead.contains(delete.origin())) {
                     all.add(delete.origin());
+                    if (literal != null && appliesAll) {
+                        (literal.equals(key) ? needARow : mustHaveNoRow).add(literal);
+                    }
                     histories
                             .computeIfAbsent(key, unseen -> new History(new ArrayList<>(1), new ArrayList<>(1)))
                             .deletes
@@ -85,6 +106,9 @@ final class UnappliedDeletes {
 
     /** Keeps a row if its key has a delete. Any number of threads may call it. */
     boolean takes(Key key, Version row) {
+        if (mustHaveNoRow.contains(key)) {
+            hasUnreadKeys = true;
+        }
         History history = histories.get(key);
         if (history != null && !shown.contains(row.origin())) {
             synchronized (history.rows) {
@@ -100,6 +124,13 @@ final class UnappliedDeletes {
      * @throws io.fedcat.model.error.CatalogException if nothing tells whether a row or its key's delete came first
      */
     DeadSet judge(Graves graves, Replays replays) {
+        if (appliesAll
+                && (hasUnreadKeys
+                        || needARow.stream()
+                                .anyMatch(key ->
+                                        requireNonNull(histories.get(key)).rows.isEmpty()))) {
+            throw PlainPast.refusal(table, "a record that may be a delete, and whose key is unclear");
+        }
         Map<Origin, Long> sentAtMs = appliesAll ? LogDeletes.timestampsOf(stores, table, acrossLanes()) : Map.of();
         DeadSet.Builder losers = new DeadSet.Builder();
         histories.forEach((key, history) -> {

@@ -67,7 +67,9 @@ public enum Mark {
     /** By log and lane, the position below which an operator has let the records in doubt go. */
     ACCEPTED_BELOW(37),
     /** Under its time, a snapshot that had a null in a column with a default. */
-    KEPT_A_NULL(38);
+    KEPT_A_NULL(38),
+    /** The place in the source of the latest snapshot, under the key {@link #TABLE}. */
+    SNAPSHOT_AT(39);
 
     public static final Key TABLE = new Key(0, 0);
 
