@@ -29,6 +29,7 @@ final class KeyAgain implements Step {
             if (!unasked.err().contains("--rows-as-they-are")) {
                 unasked.require("keying the table");
             }
+            world.trace().count("keyings as they are");
             world.operateAfterCrash(keying + " --rows-as-they-are").require("keying the table as it is");
         }
     }
