@@ -5,6 +5,7 @@ import unittest
 import polars as pl
 import rig
 from pyiceberg.catalog import load_catalog
+from pyiceberg.table import StaticTable
 
 
 class EditedTest(unittest.TestCase):
@@ -40,6 +41,19 @@ class EditedTest(unittest.TestCase):
         front = load_catalog("older", type="rest", uri=shared.url, **{"header.fedcat-format-version": "2"})
         ids = pl.scan_iceberg(front.load_table(table)).collect()["id"]
         self.assertEqual(sorted(ids), list(range(12, 24_000)))
+
+    def test_the_stores_own_metadata_is_refused_with_the_reason(self) -> None:
+        shared = rig.shared()
+        table = shared.create("closed", {"id": "long"})
+        shared.ingest(table, ({"id": n} for n in range(100)))
+        shared.drain(table, "log", "files")
+        shared.run("sql", f"DELETE FROM {table} WHERE id = 7")
+        shared.run("folder", table, "--once")
+
+        files = (shared.dir / table.removeprefix("t.")).glob("files/fedcat/*/metadata/*.metadata.json")
+        plain = StaticTable.from_metadata(str(max(files, key=lambda file: file.stat().st_mtime)))
+        for read in (plain.scan().count, lambda: pl.scan_iceberg(plain).collect()):
+            self.assertRaisesRegex(Exception, "has-deleted-rows--query-it-through-fedcat", read)
 
     def test_changes_are_written_as_parquet(self) -> None:
         shared = rig.shared()

@@ -14,4 +14,7 @@ Date: 2027-01-10. Area: stores.
 
 The folder compares in each round in which the snapshot or the edits have changed, and stops at the first file with a dead row. So it also closes what an earlier release wrote. It does so from format level 18 on.
 
+**Tried on real processes.** PyIceberg's scan and count and Polars fail with the reason, and read 990 rows after a purge. The first list named no codec, and PyIceberg failed on that instead.
+9929a886 queries, folds and collects a closed store. Its fold opens it, until a folder of this release has had a round. Its salvage stops, and calls the metadata file damaged.
+
 **What is left.** A metadata file shows the table as of its fold. One from before a `DELETE` has that row until the collector frees it, as any older Iceberg snapshot does, and so has the newest until the folder's next round.

@@ -6,6 +6,7 @@ import io.fedcat.stores.iceberg.bounded.SelfContainedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -61,6 +62,8 @@ final class DeadEnd {
             entry.put("manifest_path", layout.metadataDirectory() + REASON);
             // Readers pass over a manifest that has no files.
             entry.put("added_files_count", 1);
+            // PyIceberg fails on a file that names no codec, before it meets the reason.
+            out.setCodec(CodecFactory.nullCodec());
             out.create(entries.getSchema(), io.newOutputFile(path).create()).append(entry);
         } catch (IOException e) {
             throw new StoreException("could not write " + path, e);
