@@ -50,6 +50,16 @@ Moving one class or constant each ended five pairs of packages that used each ot
 | `writing` | `edit` and `bad` use `keyed`, and `turn` uses `edit` | An `Editor` checks a keyed table's keys itself, and a turn attaches a log that has come back. Each should be given that step |
 | three modules of the harness | a command with its benchmarks, a run with its report, a workload with its rows | They are no part of the product |
 
+## How we checked it
+
+At 1d4280ea it moved 618 sources, tests included, and made 345 declarations public. The move took 100 s on eight cores of a crowded machine, and its check two minutes more.
+These held after a run at f660cb5b:
+
+- Everything built with the static checks, the plugins and the release. The 539 test classes were all still there.
+- No module's class path had another version of any library.
+- Three seeds of the simulation gave the same 2,275 lines of trace as before, but for names of classes, a temporary directory, and the sizes and checksums of files that hold its name.
+- The 13 planted bugs of the stores and workers applied and compiled, and the demo passed.
+
 ## Wrong guesses
 
 - The review counted four cycles. With the harness and the new borders there were fourteen uses that closed one.

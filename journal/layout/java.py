@@ -7,6 +7,7 @@ from placing import heirs_of_packages
 from poms import Poms
 from tree import BASE, COMMENT_OR_TEXT, IMPORT, QUALIFIED, Place, Source, Tree, code_of
 
+ARRAY = re.compile(r"static final \w+\[\] \w+ =")
 LINK = re.compile(r"\{@(link|linkplain|value)([\s*]+)([\w.]*)(#\w+(?:\([^)]*\))?)?([^}]*)\}")
 
 
@@ -71,7 +72,8 @@ class Rewriter:
     def rewrite(self, source: Source) -> str:
         text = source.text
         for at in sorted(self.public.get(source, []), reverse=True):
-            text = text[:at] + "public " + text[at:].removeprefix("protected ")
+            excuse = '@SuppressWarnings("MutablePublicArray") // Other packages only read it.\n' if ARRAY.match(text, at) else ""
+            text = text[:at] + excuse + "public " + text[at:].removeprefix("protected ")
         text = self.with_links(source, text)
         text = self.with_imports(source, text)
         if text == source.text and source.old == source.new and self.names.in_text(text) == text:

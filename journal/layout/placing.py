@@ -208,7 +208,9 @@ def place(tree: Tree) -> None:
     new = [it for it in tree.of_kind("main") if it.path not in known and it not in named and it.old.module in HEIRS]
     place_new_classes(new)
     keep_the_order(tree)
-    end_new_cycles(tree, set(new))
+    # A class may take several steps down.
+    for _ in range(3):
+        end_new_cycles(tree, set(new))
     place_tests(tree)
     paths = Counter(source.new_path for source in tree.sources.values())
     if twice := [path for path, count in paths.items() if count > 1]:
