@@ -9,6 +9,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.NewFields;
+import io.fedcat.model.table.NewFields.Policy;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -49,7 +50,7 @@ public record SourceSpec(
         @Omittable @Nullable String identity,
         @Omittable @Nullable MovePolicy move,
         @Omittable @Nullable BadRecords badRecords,
-        @Omittable NewFields.@Nullable Policy newFields,
+        @Omittable @Nullable Policy newFields,
         @Omittable List<String> knownFields) {
     /** What the marker of a row or file store looks like. */
     public static final Pattern MARKER = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
