@@ -21,8 +21,13 @@ public final class KafkaCluster implements AutoCloseable {
 
     /** @param config broker properties, which override the defaults */
     public KafkaCluster(Path dir, Map<String, String> config) {
-        List<Port> controllers = Stream.generate(Port::reserveAny).limit(SIZE).toList();
-        brokers = IntStream.range(0, SIZE)
+        this(dir, SIZE, config);
+    }
+
+    /** A cluster of another size. */
+    public KafkaCluster(Path dir, int size, Map<String, String> config) {
+        List<Port> controllers = Stream.generate(Port::reserveAny).limit(size).toList();
+        brokers = IntStream.range(0, size)
                 .mapToObj(id -> new KafkaBroker("Kafka " + id, dir.resolve("broker-" + id), id, controllers, config))
                 .toList();
         servers = new StoreServers(List.copyOf(brokers));
@@ -44,7 +49,7 @@ public final class KafkaCluster implements AutoCloseable {
     }
 
     public KafkaTopics topics() {
-        return new KafkaTopics(addresses(), SIZE);
+        return new KafkaTopics(addresses(), brokers.size());
     }
 
     @Override

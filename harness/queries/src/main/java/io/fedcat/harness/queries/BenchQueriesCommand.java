@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries;
 
+import io.fedcat.harness.queries.company.CompanyBenchmark;
 import io.fedcat.harness.queries.live.FreshnessBenchmark;
 import io.fedcat.harness.queries.live.LoadTableBenchmark;
 import io.fedcat.harness.queries.live.PlanningBenchmark;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "BENCHMARK",
         subcommands = {
             TidewaterBenchmark.class,
+            CompanyBenchmark.class,
             UpsertsBenchmark.class,
             LogToFilesBenchmark.class,
             ScansBenchmark.class,

@@ -31,6 +31,10 @@ public record Figure(
         return new Figure(name, samples, medianMs, p95Ms, p99Ms, maxMs, new Target(description, met));
     }
 
+    public Figure withP99Target(Duration limit) {
+        return withTarget("p99 of " + limit.toMillis(), p99Ms <= limit.toMillis());
+    }
+
     public static String format(double ms) {
         return String.format(Locale.ROOT, "%.1f", ms);
     }

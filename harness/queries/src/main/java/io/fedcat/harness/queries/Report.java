@@ -1,5 +1,9 @@
 package io.fedcat.harness.queries;
 
+import java.lang.annotation.Target;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param failures how often each error took the place of an answer
  * @param checked how many answers were compared with the expected ones
  * @param wrong a description of each answer that differed
+ * @param headline only some benchmarks have one
  */
 public record Report(
         String setup,
@@ -19,11 +24,24 @@ public record Report(
         List<Amount> amounts,
         Map<String, Long> failures,
         long checked,
-        List<String> wrong) {
+        List<String> wrong,
+        @Omittable @Nullable Headline headline) {
+    private static final int MOST_WRONG_IN_TEXT = 50;
+
     public Report {
         figures = List.copyOf(figures);
         amounts = List.copyOf(amounts);
         wrong = List.copyOf(wrong);
+    }
+
+    public Report(
+            String setup,
+            List<Figure> figures,
+            List<Amount> amounts,
+            Map<String, Long> failures,
+            long checked,
+            List<String> wrong) {
+        this(setup, figures, amounts, failures, checked, wrong, null);
     }
 
     public Report(String setup, List<Figure> figures, long checked, List<String> wrong) {
@@ -52,12 +70,15 @@ public record Report(
         lines.add("");
         for (Amount amount : amounts) {
             lines.add("%s: %s %s  %s"
-                    .formatted(amount.name(), Figure.format(amount.value()), amount.unit(), verdict(amount.target()))
+                    .formatted(amount.name(), Amount.format(amount.value()), amount.unit(), verdict(amount.target()))
                     .stripTrailing());
         }
         failures.forEach((why, times) -> lines.add("Failed %s times: %s".formatted(times, why)));
         lines.add("%s answers were checked, and %s were wrong.".formatted(checked, wrong.size()));
-        lines.addAll(wrong);
+        wrong.stream().limit(MOST_WRONG_IN_TEXT).forEach(lines::add);
+        if (headline != null) {
+            lines.add("Headline: " + new String(Json.write(headline), StandardCharsets.UTF_8));
+        }
         return String.join(System.lineSeparator(), lines) + System.lineSeparator();
     }
 

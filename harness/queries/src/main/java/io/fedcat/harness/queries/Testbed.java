@@ -9,6 +9,8 @@ import io.fedcat.local.stores.StoreServers;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.Worker;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -89,6 +91,13 @@ public final class Testbed implements AutoCloseable {
         Stores stores = new Stores(StoreSettings.read(writeStoreSettings()));
         onClose(stores::close);
         return stores;
+    }
+
+    /** A new one, with one thread. */
+    public Vertx eventLoop() {
+        Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+        onClose(vertx::close);
+        return vertx;
     }
 
     /** Runs a worker on a thread of its own until the testbed is closed. */

@@ -57,8 +57,10 @@ class WorkloadFileTest {
     @Test
     void readsEveryPublishedWorkload() throws IOException {
         try (Stream<Path> files = Files.walk(Path.of("../../workloads"))) {
-            List<Path> published =
-                    files.filter(file -> file.toString().endsWith(".json")).toList();
+            // A company's workloads have a format and a test of their own.
+            List<Path> published = files.filter(file -> file.toString().endsWith(".json"))
+                    .filter(file -> !file.getFileName().toString().startsWith("company"))
+                    .toList();
             assertThat(published).isNotEmpty();
             for (Path file : published) {
                 assertThat(file).hasFileName(parse(Files.readString(file)).name() + ".json");

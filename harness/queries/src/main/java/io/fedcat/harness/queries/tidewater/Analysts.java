@@ -1,38 +1,32 @@
 package io.fedcat.harness.queries.tidewater;
 
-import io.fedcat.client.Credentials;
-import io.fedcat.engines.flight.client.RemoteResult;
-import io.fedcat.engines.flight.client.SqlServerClient;
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.harness.queries.rig.Sql;
 import io.fedcat.local.Patience;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
-import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Asks the SQL server, and checks each answer against the ledger at that answer's version. */
-final class Analysts implements AutoCloseable {
+final class Analysts {
     static final String FRESHNESS = "From an acknowledgement to an answer with the event";
 
     private static final Duration GIVE_UP = Duration.ofMinutes(2);
     private static final Duration AFTER_A_FAILURE = Duration.ofMillis(100);
 
-    private final SqlServerClient server;
+    private final Sql server;
     private final Ledger ledger;
     private final Logbook logbook;
     private final Cuts cuts;
     private final RowStoreLoad rowStore;
     private final StatementLoad statements;
 
-    Analysts(List<URI> urls, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements)
-            throws IOException {
-        this.server = new SqlServerClient(urls, Credentials.NONE);
+    Analysts(Sql server, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements) {
+        this.server = server;
         this.ledger = ledger;
         this.logbook = logbook;
         this.cuts = cuts;
@@ -51,6 +45,7 @@ final class Analysts implements AutoCloseable {
             Answer answer = answer(Question.of(kind, ledger, aboutMs, ThreadLocalRandom.current()));
             logbook.note(kind.title, atMs, Duration.ofNanos(answer.atNanos - dueNanos));
         } catch (RuntimeException e) {
+            logbook.note(kind.title, new Logbook.Sample(atMs, Crew.since(dueNanos), true));
             // A client that never pauses would otherwise spin while the server is down.
             Thread.sleep(AFTER_A_FAILURE.toMillis());
             throw e;
@@ -90,28 +85,14 @@ final class Analysts implements AutoCloseable {
         logbook.note(FRESHNESS, atMs, GIVE_UP);
     }
 
-    @Override
-    public void close() {
-        server.close();
-    }
-
     private record Answer(int rows, long atNanos) {}
 
     private Answer answer(Question question) {
         String sql = question.sql().formatted(Deployment.TABLE);
         Table earlier = cuts.newest();
         long leastCorrected = rowStore.correctionsSaved();
-        List<List<@Nullable Object>> rows = new ArrayList<>();
-        long version;
-        CompletableFuture<LaneVector> ends;
-        try (RemoteResult result = server.query(sql, null)) {
-            version = result.version().orElseThrow();
-            ends = cuts.endsAt(version);
-            for (List<@Nullable Object> row = result.next(); row != null; row = result.next()) {
-                rows.add(row);
-            }
-        }
-        Answer answer = new Answer(rows.size(), System.nanoTime());
+        Sql.Answer<CompletableFuture<LaneVector>> answer = server.ask(sql, cuts::endsAt);
+        long version = answer.version();
         long mostCorrected = rowStore.correctionsBegun();
         logbook.checked(
                 "%s, at version %s".formatted(sql, version),
@@ -119,9 +100,13 @@ final class Analysts implements AutoCloseable {
                         ? Optional.of("it is older than a cut that came before it, of version " + earlier.changedAt())
                         : question.judge()
                                 .apply(
-                                        rows,
+                                        answer.rows(),
                                         new Question.Shown(
-                                                ends.join(), leastCorrected, mostCorrected, statements.upTo(version))));
-        return answer;
+                                                answer.atVersion().join(),
+                                                leastCorrected,
+                                                mostCorrected,
+                                                statements.upTo(version),
+                                                ledger.history().liveRows())));
+        return new Answer(answer.rows().size(), answer.atNanos());
     }
 }

@@ -1,6 +1,8 @@
 package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
@@ -44,6 +46,10 @@ final class Cuts {
                 .build();
     }
 
+    LaneVector endsOf(Table table) {
+        return endsOf(table, traffic);
+    }
+
     /** Keeps {@link #newest} up to date, and notes how far the publishers and the movers are behind. */
     void follow(Crew crew, Timetable timetable, Logbook logbook) {
         crew.pace("cut", POLLS_A_SECOND, (number, due) -> newest = fresh());
@@ -52,13 +58,10 @@ final class Cuts {
     }
 
     private void noteAge(String figure, Function<LaneBounds, LaneVector> bound, Timetable timetable, Logbook logbook) {
-        LaneVector positions = bound.apply(newest.source(Deployment.LOG).lanes());
-        long nowMs = timetable.nowMs();
-        long oldestMs = nowMs;
-        for (int lane = 0; lane < Timetable.PARTITIONS; lane++) {
-            oldestMs = Math.min(oldestMs, timetable.dueAtMs(lane, positions.get(lane)));
-        }
-        logbook.note(figure, nowMs, Duration.ofMillis(nowMs - oldestMs));
+        logbook.note(
+                figure,
+                timetable.nowMs(),
+                timetable.ageOfOldest(bound.apply(newest.source(Deployment.LOG).lanes())));
     }
 
     Table fresh() {

@@ -1,6 +1,8 @@
 package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.harness.queries.Testbed;
+import io.fedcat.harness.queries.rig.Product;
+import io.fedcat.harness.queries.rig.SlowS3;
 import io.fedcat.local.Patience;
 import io.fedcat.local.net.Port;
 import io.fedcat.local.stores.KafkaBroker;
@@ -17,14 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.aws.s3.S3FileIO;
-import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,7 +41,7 @@ final class Deployment {
     /** The options that say what runs. */
     static final class Options {
         @Option(names = "--fedcat", paramLabel = "FILE", description = "The bin/fedcat of the build to measure.")
-        Path launcher = Path.of(System.getProperty("fedcat.home", ""), "bin", "fedcat");
+        Path launcher = Product.ownLauncher();
 
         @Option(
                 names = "--minio",
@@ -52,8 +52,15 @@ final class Deployment {
 
         @Option(
                 names = "--s3-delays",
+                negatable = true,
+                fallbackValue = "true",
                 description = "Add 30 ms to each read from S3 and 70 ms to each write, and count them.")
-        boolean s3Delays;
+        boolean s3Delays = true;
+
+        @Option(
+                names = "--s3-tail",
+                description = "Draw those delays from a lognormal, whose p99 is five times its median.")
+        boolean s3Tail;
 
         @Option(names = "--pools", paramLabel = "N", description = "How many processes of 'fedcat workers'.")
         int pools = 1;
@@ -96,6 +103,10 @@ final class Deployment {
         @Nullable
         Path logs;
 
+        SlowS3.Delays delays() {
+            return SlowS3.Delays.of(s3Delays, s3Tail);
+        }
+
         Duration stayInRowStore() {
             return Duration.ofSeconds(4L * leaveSeconds);
         }
@@ -109,13 +120,18 @@ final class Deployment {
     final List<Port> frontPorts;
 
     /** Reads the bucket without delays. */
-    final FileIO bucket;
+    final S3FileIO bucket;
 
     private final PostgresServer postgres;
     final StoreServer s3;
     private final List<Port> sqlPorts;
 
-    Deployment(Testbed testbed, Vertx vertx, Options options, Traffic traffic) throws IOException {
+    /**
+     * It makes the table. Call {@link #start} next.
+     *
+     * @param needsProxy whether S3 is to be reached through {@link #slowS3} even without delays
+     */
+    Deployment(Testbed testbed, Vertx vertx, Options options, Traffic traffic, boolean needsProxy) throws IOException {
         Path dir = testbed.dir();
         frontPorts = Stream.generate(Port::reserveAny).limit(options.fronts).toList();
         frontPorts.forEach(port -> testbed.onClose(port::close));
@@ -136,7 +152,7 @@ final class Deployment {
         testbed.onClose(files::close);
         bucket = files;
         slowS3 = Optional.of(s3)
-                .filter(any -> options.s3Delays)
+                .filter(any -> options.s3Delays || needsProxy)
                 .map(any -> new SlowS3(vertx, URI.create("http://" + s3.address())));
         storeSettings = writeStoreSettings(dir, traffic);
 
@@ -146,7 +162,6 @@ final class Deployment {
         testbed.onClose(product::close);
         catalogUrls = product.startCatalog(Duration.ofSeconds(options.retentionSeconds));
         createTable(dir, options, traffic);
-        startServices(options);
     }
 
     List<URI> sqlUrls() {
@@ -175,8 +190,8 @@ final class Deployment {
         Files.writeString(
                 schemas.resolve("event.avsc"),
                 RecordEncoder.avroSchema(Event.columns(traffic.extraColumns)).toString());
-        Map<String, String> ofBucket = new HashMap<>(s3.settings());
-        slowS3.ifPresent(proxy -> ofBucket.put("s3.endpoint", proxy.endpoint()));
+        Map<String, String> ofBucket =
+                slowS3.map(proxy -> proxy.inFrontOf(s3.settings())).orElseGet(s3::settings);
         return Files.write(
                 Files.createTempFile(dir, "stores-", ".json"),
                 Json.write(Map.of(
@@ -214,7 +229,9 @@ final class Deployment {
                 Files.writeString(dir.resolve("table.yaml"), definition).toString());
     }
 
-    private void startServices(Options options) throws IOException {
+    /** Gives S3 its delays, and starts the services. */
+    void start(Options options) throws IOException {
+        slowS3.ifPresent(proxy -> proxy.delay(options.delays()));
         for (int pool = 1; pool <= options.pools; pool++) {
             List<String> pinned = pool > options.poolCores.size()
                     ? List.of()

@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Mix;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,7 +39,7 @@ record Event(long id, int lane, Instant time) {
     }
 
     static long idOf(long seed, int lane, long position) {
-        return mix(mix(seed) + position * Timetable.LANES + lane);
+        return Mix.of(Mix.of(seed) + position * Timetable.LANES + lane);
     }
 
     static long amountOf(long id) {
@@ -46,16 +47,16 @@ record Event(long id, int lane, Instant time) {
     }
 
     static int portOf(long id) {
-        return (int) ((mix(id) >>> 8) % PORTS);
+        return (int) ((Mix.of(id) >>> 8) % PORTS);
     }
 
     long shipment() {
-        long rank = (long) Math.exp((mix(~id) >>> 11) * 0x1p-53 * LOG_OF_SHIPMENTS_IN_A_LANE);
+        long rank = (long) Math.exp((Mix.of(~id) >>> 11) * 0x1p-53 * LOG_OF_SHIPMENTS_IN_A_LANE);
         return rank * Timetable.LANES + lane;
     }
 
     String container() {
-        return "TWFU" + (1_000_000 + (mix(id) >>> 32) % 9_000_000);
+        return "TWFU" + (1_000_000 + (Mix.of(id) >>> 32) % 9_000_000);
     }
 
     /** The value of one of {@link #columns}: a Long, Double, Instant or String. */
@@ -64,13 +65,13 @@ record Event(long id, int lane, Instant time) {
             case 0 -> id;
             case 1 -> shipment();
             case 2 -> time;
-            case 3 -> STATUSES.get((int) ((mix(id) >>> 1) % STATUSES.size()));
+            case 3 -> STATUSES.get((int) ((Mix.of(id) >>> 1) % STATUSES.size()));
             case 4 -> PORT_PREFIX + portOf(id);
-            case 5 -> (mix(id) >>> 16) % 300_000 / 10.0;
+            case 5 -> (Mix.of(id) >>> 16) % 300_000 / 10.0;
             case 6 -> amountOf(id);
             case 7 -> container();
             // Some remarks have ten different values, and some ten million.
-            default -> "remark " + (mix(id + column) >>> 1) % (long) Math.pow(10, 1 + column % 7);
+            default -> "remark " + (Mix.of(id + column) >>> 1) % (long) Math.pow(10, 1 + column % 7);
         };
     }
 
@@ -78,13 +79,5 @@ record Event(long id, int lane, Instant time) {
         Map<String, Object> row = new LinkedHashMap<>();
         columns.forEach(column -> row.put(column.name(), get(row.size())));
         return row;
-    }
-
-    /** The finaliser of SplitMix64, which is a bijection. */
-    private static long mix(long value) {
-        long z = value + 0x9e3779b97f4a7c15L;
-        z = (z ^ (z >>> 30)) * 0xbf58476d1ce4e5b9L;
-        z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;
-        return z ^ (z >>> 31);
     }
 }

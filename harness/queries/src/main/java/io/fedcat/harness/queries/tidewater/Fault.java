@@ -1,6 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.queries.rig.Product;
 import io.fedcat.local.Patience;
 import io.fedcat.local.Signals;
 import io.fedcat.model.claim.Claim;

@@ -2,6 +2,8 @@ package io.fedcat.harness.queries.tidewater;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ final class Feed implements AutoCloseable {
     private final AtomicReferenceArray<@Nullable Acknowledged> newest =
             new AtomicReferenceArray<>(Timetable.PARTITIONS);
     private final LongAdder acknowledged = new LongAdder();
+    private volatile boolean wentAstray;
 
     Feed(Ledger ledger, Logbook logbook) {
         this.ledger = ledger;
@@ -82,6 +85,10 @@ final class Feed implements AutoCloseable {
         return acknowledged.sum();
     }
 
+    boolean wentAstray() {
+        return wentAstray;
+    }
+
     /** Waits until all that was sent is acknowledged. */
     void flush() {
         producers.forEach(Producer::flush);
@@ -100,6 +107,7 @@ final class Feed implements AutoCloseable {
         producer.send(new ProducerRecord<>(Deployment.TOPIC, lane, key, value), (sent, failure) -> {
             if (failure != null || sent.offset() != position) {
                 // The topic no longer follows the ledger, so right answers will be called wrong. This says why.
+                wentAstray = true;
                 logbook.failed(
                         "produce",
                         failure != null ? failure : new IllegalStateException("an event got another offset"));

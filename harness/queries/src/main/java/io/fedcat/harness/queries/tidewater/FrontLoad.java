@@ -1,14 +1,15 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Fronts;
+import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.harness.queries.rig.ServedSnapshot;
 import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,10 +18,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
-import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
+import java.util.function.Predicate;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -34,19 +33,8 @@ final class FrontLoad implements AutoCloseable {
     static final String DELETES = "deletes";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final String PATH =
-            "/v1/namespaces/%s/tables/%s".formatted(Deployment.TABLE.namespace(), Deployment.TABLE.name());
+    private static final String PATH = ServedSnapshot.pathOf(Deployment.TABLE);
     private static final int DELETED = 2;
-
-    record Snapshot(long version, String manifestList) {
-        static Snapshot in(Buffer reply) {
-            JsonObject first = reply.toJsonObject()
-                    .getJsonObject("metadata")
-                    .getJsonArray("snapshots")
-                    .getJsonObject(0);
-            return new Snapshot(first.getLong("snapshot-id"), first.getString("manifest-list"));
-        }
-    }
 
     private final Fronts fronts;
     private final FileIO bucket;
@@ -60,7 +48,7 @@ final class FrontLoad implements AutoCloseable {
     /** Only this waits for statements. A check that queued behind a slow one would find its version below the horizon. */
     private final ExecutorService comparing = Executors.newSingleThreadExecutor();
 
-    private final Map<Snapshot, Boolean> seen = new ConcurrentHashMap<>();
+    private final Map<ServedSnapshot, Boolean> seen = new ConcurrentHashMap<>();
 
     /** Counts the requests that have not ended, and this load itself. */
     private final Phaser open = new Phaser(1);
@@ -102,16 +90,20 @@ final class FrontLoad implements AutoCloseable {
         }
     }
 
-    /** Copies the data files and delete files of the present snapshot into a directory. */
-    void download(Path directory) throws IOException {
-        Snapshot snapshot = load().await();
-        for (GenericRecord manifest : records(snapshot.manifestList())) {
-            Path into = isOfDeletes(manifest) ? directory.resolve(DELETES) : directory;
-            for (GenericRecord entry : records(manifest.get("manifest_path").toString())) {
+    /** Copies the data files and delete files of the present snapshot into a directory, but for those of the history. */
+    void download(Path directory, Predicate<String> isOfHistory) throws IOException {
+        ServedSnapshot snapshot = load().await();
+        for (GenericRecord manifest : ServedSnapshot.records(bucket, snapshot.manifestList())) {
+            Path into = ServedSnapshot.isOfDeletes(manifest) ? directory.resolve(DELETES) : directory;
+            for (GenericRecord entry :
+                    ServedSnapshot.records(bucket, manifest.get("manifest_path").toString())) {
                 if (!entry.get("status").equals(DELETED)) {
                     String path = ((GenericRecord) entry.get("data_file"))
                             .get("file_path")
                             .toString();
+                    if (isOfHistory.test(path)) {
+                        continue;
+                    }
                     try (InputStream in = bucket.newInputFile(path).newStream()) {
                         Files.copy(
                                 in, Files.createDirectories(into).resolve(path.substring(path.lastIndexOf('/') + 1)));
@@ -127,11 +119,11 @@ final class FrontLoad implements AutoCloseable {
         comparing.shutdownNow();
     }
 
-    private Future<Snapshot> load() {
-        return fronts.get(PATH).map(Snapshot::in).timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    private Future<ServedSnapshot> load() {
+        return fronts.get(PATH).map(ServedSnapshot::in).timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
-    private void check(Snapshot snapshot, long least) {
+    private void check(ServedSnapshot snapshot, long least) {
         String what = "the snapshot " + snapshot.version();
         logbook.checked(
                 what,
@@ -142,13 +134,11 @@ final class FrontLoad implements AutoCloseable {
                     long events =
                             ledger.below(cuts.endsAt(snapshot.version()).join()).rows();
                     Amendments amendments = statements.upTo(snapshot.version());
-                    long found = records(snapshot.manifestList()).stream()
-                            .mapToLong(manifest -> (isOfDeletes(manifest) ? -1 : 1)
-                                    * ((Long) manifest.get("added_rows_count")
-                                            + (Long) manifest.get("existing_rows_count")))
-                            .sum();
+                    long found = snapshot.rows(bucket);
                     comparing.execute(() -> {
-                        long expected = events + amendments.effect().rows();
+                        long expected = ledger.history().liveRows()
+                                + events
+                                + amendments.effect().rows();
                         logbook.checked(
                                 what,
                                 Optional.of("expected %s rows; found %s".formatted(expected, found))
@@ -159,18 +149,5 @@ final class FrontLoad implements AutoCloseable {
                 }
             });
         }
-    }
-
-    private static boolean isOfDeletes(GenericRecord manifest) {
-        return manifest.get("content").equals(ManifestContent.DELETES.id());
-    }
-
-    private List<GenericRecord> records(String path) throws IOException {
-        List<GenericRecord> records = new ArrayList<>();
-        try (InputStream in = bucket.newInputFile(path).newStream();
-                DataFileStream<GenericRecord> avro = new DataFileStream<>(in, new GenericDatumReader<>())) {
-            avro.forEach(records::add);
-        }
-        return records;
     }
 }

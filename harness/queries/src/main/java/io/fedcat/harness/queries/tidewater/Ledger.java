@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Mix;
 import io.fedcat.model.table.LaneVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.stream.Stream;
 
 /** What any range of events adds up to. It is safe for any threads. */
 final class Ledger {
+    static final int MOST_DAYS_LATE = 7;
+
     private static final int STRIDE = 128;
 
     /** @param byPort the sum of each amount times its port's number, which changes if a row is in the wrong group */
@@ -24,22 +27,35 @@ final class Ledger {
 
     private final long seed;
     private final long badInAMillion;
+    private final double lateShare;
     private final Timetable timetable;
+    private final History history;
 
     /** By lane, the tally below each multiple of the stride. */
-    private final List<List<Tally>> checkpoints = Stream.<List<Tally>>generate(
-                    () -> new ArrayList<>(List.of(Tally.NONE)))
-            .limit(Timetable.LANES)
-            .toList();
+    private final List<List<Tally>> ofAll = noCheckpoints();
 
+    private final List<List<Tally>> ofThoseOnTime = noCheckpoints();
+
+    /** Of events that are all sound and on time. */
     Ledger(long seed, Timetable timetable) {
-        this(seed, timetable, 0);
+        this(seed, 0, 0, timetable, History.NONE);
     }
 
-    Ledger(long seed, Timetable timetable, double badPercent) {
+    Ledger(Traffic traffic, Timetable timetable, History history) {
+        this(traffic.seed, traffic.badPercent, traffic.latePercent, timetable, history);
+    }
+
+    private Ledger(long seed, double badPercent, double latePercent, Timetable timetable, History history) {
         this.badInAMillion = Math.round(Math.min(99, badPercent) * 10_000);
+        this.lateShare = latePercent / 100;
         this.seed = seed;
         this.timetable = timetable;
+        this.history = history;
+    }
+
+    /** Its rows are in no tally. */
+    History history() {
+        return history;
     }
 
     Timetable timetable() {
@@ -47,8 +63,8 @@ final class Ledger {
     }
 
     Event event(int lane, long position) {
-        return new Event(
-                Event.idOf(seed, lane, position), lane, timetable.instantAt(timetable.dueAtMs(lane, position)));
+        long timeMs = timetable.dueAtMs(lane, position) - daysLate(lane, position) * Timetable.DAY_MS;
+        return new Event(Event.idOf(seed, lane, position), lane, timetable.instantAt(timeMs));
     }
 
     /** Whether the producer spoils the event, so that it is no row. */
@@ -69,32 +85,53 @@ final class Ledger {
 
     /** The events below these ends. */
     Tally below(LaneVector ends) {
+        return below(ends, true);
+    }
+
+    /** The same without the late ones, whose times are before the start. */
+    Tally onTimeBelow(LaneVector ends) {
+        return below(ends, lateShare == 0);
+    }
+
+    private static List<List<Tally>> noCheckpoints() {
+        return Stream.<List<Tally>>generate(() -> new ArrayList<>(List.of(Tally.NONE)))
+                .limit(Timetable.LANES)
+                .toList();
+    }
+
+    private long daysLate(int lane, long position) {
+        double drawn =
+                lateShare > 0 && lane < Timetable.PARTITIONS ? Mix.fraction(Event.idOf(~seed, lane, position)) : 1;
+        return drawn < lateShare ? 1 + (long) (drawn / lateShare * MOST_DAYS_LATE) : 0;
+    }
+
+    private Tally below(LaneVector ends, boolean withLate) {
         Tally all = Tally.NONE;
         for (int lane = 0; lane < Timetable.LANES; lane++) {
-            all = all.plus(below(lane, ends.get(lane)));
+            all = all.plus(below(lane, ends.get(lane), withLate));
         }
         return all;
     }
 
-    private Tally below(int lane, long end) {
+    private Tally below(int lane, long end, boolean withLate) {
         int index = Math.toIntExact(end / STRIDE);
-        List<Tally> known = checkpoints.get(lane);
+        List<Tally> known = (withLate ? ofAll : ofThoseOnTime).get(lane);
         Tally checkpoint;
         synchronized (known) {
             for (int last = known.size() - 1; last < index; last++) {
-                known.add(known.get(last).plus(add(lane, (long) last * STRIDE, (last + 1L) * STRIDE)));
+                known.add(known.get(last).plus(add(lane, (long) last * STRIDE, (last + 1L) * STRIDE, withLate)));
             }
             checkpoint = known.get(index);
         }
-        return checkpoint.plus(add(lane, (long) index * STRIDE, end));
+        return checkpoint.plus(add(lane, (long) index * STRIDE, end, withLate));
     }
 
-    private Tally add(int lane, long from, long to) {
+    private Tally add(int lane, long from, long to, boolean withLate) {
         long rows = 0;
         long amount = 0;
         long byPort = 0;
         for (long position = from; position < to; position++) {
-            if (isBad(lane, position)) {
+            if (isBad(lane, position) || (!withLate && daysLate(lane, position) > 0)) {
                 continue;
             }
             rows++;

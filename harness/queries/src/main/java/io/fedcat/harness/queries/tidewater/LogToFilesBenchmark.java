@@ -6,6 +6,9 @@ import io.fedcat.harness.queries.Benchmark;
 import io.fedcat.harness.queries.ConnectSink;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.harness.queries.Testbed;
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.harness.queries.rig.Meter;
 import io.fedcat.local.Patience;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -58,12 +61,18 @@ public final class LogToFilesBenchmark extends Benchmark {
     @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
     int seconds = 60;
 
+    /** It compares processor time, to which S3's delays add nothing. */
+    public LogToFilesBenchmark() {
+        options.s3Delays = false;
+    }
+
     @Override
     protected Report run(Testbed testbed) throws IOException, InterruptedException {
         options.pools = sink ? 0 : options.pools;
         Vertx vertx = Vertx.vertx();
         testbed.onClose(vertx::close);
-        Deployment deployment = new Deployment(testbed, vertx, options, traffic);
+        Deployment deployment = new Deployment(testbed, vertx, options, traffic, false);
+        deployment.start(options);
         FedcatClient catalog = FedcatClient.connect(deployment.catalogUrls);
         testbed.onClose(catalog::close);
         LongSupplier rowsInFiles = sink ? startSink(testbed, deployment) : rowsOfTheTable(testbed, deployment, catalog);
@@ -73,7 +82,7 @@ public final class LogToFilesBenchmark extends Benchmark {
         Meter meter = new Meter(deployment::processes);
         List<Amount> amounts = new ArrayList<>();
         try (Feed feed = new Feed(new Ledger(traffic.seed, timetable), logbook);
-                Crew crew = new Crew(timetable, logbook, (warmUpSeconds + seconds) * 1000L)) {
+                Crew crew = new Crew(timetable::nowMs, logbook, (warmUpSeconds + seconds) * 1000L)) {
             feed.start(crew, deployment.kafka.address(), traffic);
             testbed.say("warming up");
             Thread.sleep(Math.max(0, warmUpSeconds * 1000L - timetable.nowMs()));

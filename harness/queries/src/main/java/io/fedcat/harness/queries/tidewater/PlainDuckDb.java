@@ -1,5 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -45,9 +47,13 @@ final class PlainDuckDb implements AutoCloseable {
     /** Writes those rows of a snapshot's files that were due before a time into one file. */
     Rows compact(Path files, Question.Shown shown, long beforeMs) throws SQLException {
         String file = quoted(directory.resolve("before-" + beforeMs + ".parquet"));
+        // A late event's time is earlier than it was due by whole days.
+        String sinceStart = "(epoch_ms(event_time) - %s)"
+                .formatted(ledger.timetable().instantAt(0).toEpochMilli());
+        String dueMs = "if(%1$s < 0, (%1$s %% %2$s + %2$s) %% %2$s, %1$s)".formatted(sinceStart, Timetable.DAY_MS);
         execute(
-                "COPY (SELECT COLUMNS(lambda c: c NOT LIKE 'origin-%%') FROM %s WHERE event_time < %s ORDER BY event_time) TO %s"
-                        .formatted(allIn(files), Question.literal(ledger, beforeMs), file));
+                "COPY (SELECT COLUMNS(lambda c: c NOT LIKE 'origin-%%') FROM (FROM %s%s) WHERE %s < %s ORDER BY event_time) TO %s"
+                        .formatted(allIn(files), Question.withoutHistory(ledger), dueMs, beforeMs, file));
         return new Rows("read_parquet(" + file + ")", shown.before(ledger.timetable(), beforeMs), beforeMs);
     }
 

@@ -2,6 +2,7 @@ package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.harness.queries.tidewater.Ledger.Tally;
 import io.fedcat.model.table.LaneVector;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,17 +21,22 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
     private static final long RECENT_MS = 30_000;
     private static final long OLD_FROM_MS = 2_000;
     private static final long OLD_TO_MS = 7_000;
-    private static final String SUMS = "SELECT count(*), coalesce(sum(amount), 0)::BIGINT";
+    static final String SUMS = "SELECT count(*), coalesce(sum(amount), 0)::BIGINT";
 
-    /** What a table showed to a query: the events below these ends, of which a number within these bounds were corrected. */
-    record Shown(LaneVector ends, long leastCorrected, long mostCorrected, Amendments amendments) {
-        /** Only the events that are due before a time. */
+    /**
+     * What a table showed to a query: the events below these ends, of which a number within these bounds were corrected.
+     *
+     * @param historyRows how many older rows it had besides
+     */
+    record Shown(LaneVector ends, long leastCorrected, long mostCorrected, Amendments amendments, long historyRows) {
+        /** Only the events that are due before a time, and no history. */
         Shown before(Timetable timetable, long ms) {
             return new Shown(
                     ends.lowest(timetable.countsBefore(ms)),
                     0,
                     mostCorrected,
-                    amendments.of(event -> event.time().isBefore(timetable.instantAt(ms))));
+                    amendments.of(event -> timetable.dueAtMs(event) < ms),
+                    0);
         }
     }
 
@@ -58,11 +64,11 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
             case COUNT ->
                 oneRow(
                         "SELECT count(*) FROM %s",
-                        shown -> List.of(all(ledger, shown).rows()));
+                        shown -> List.of(all(ledger, shown).rows() + shown.historyRows()));
             case RECENT ->
                 oneRow(
                         SUMS + " FROM %s WHERE event_time >= " + literal(ledger, nowMs - RECENT_MS),
-                        shown -> sums(all(ledger, shown).minus(before(ledger, nowMs - RECENT_MS, shown))));
+                        shown -> sums(onTime(ledger, shown).minus(before(ledger, nowMs - RECENT_MS, shown))));
             case OLD ->
                 oneRow(
                         SUMS + " FROM %s WHERE event_time >= " + literal(ledger, OLD_FROM_MS) + " AND event_time < "
@@ -70,8 +76,8 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
                         shown -> sums(before(ledger, OLD_TO_MS, shown).minus(before(ledger, OLD_FROM_MS, shown))));
             case GROUPS ->
                 new Question(
-                        SUMS + ", count(*) FILTER (status = '" + RowStoreLoad.CORRECTED
-                                + "'), port FROM %s GROUP BY port",
+                        SUMS + ", count(*) FILTER (status = '" + RowStoreLoad.CORRECTED + "'), port FROM %s"
+                                + withoutHistory(ledger) + " GROUP BY port",
                         (rows, shown) -> judgeGroups(rows, shown, ledger));
             case KEY -> {
                 int lane = random.nextInt(Timetable.PARTITIONS);
@@ -86,11 +92,22 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
                 ledger,
                 lane,
                 position,
-                " AND event_time >= " + literal(ledger, ledger.timetable().dueAtMs(lane, position)));
+                " AND event_time >= " + literal(ledger.event(lane, position).time()));
     }
 
-    static String literal(Ledger ledger, long ms) {
-        return "TIMESTAMPTZ '" + ledger.timetable().instantAt(ms) + "'";
+    /** A clause that keeps the run's own events. To group all of a history would take hours on any engine. */
+    static String withoutHistory(Ledger ledger) {
+        return ledger.history().files() == 0
+                ? ""
+                : " WHERE event_time >= " + literal(ledger.history().ends());
+    }
+
+    private static String literal(Ledger ledger, long ms) {
+        return literal(ledger.timetable().instantAt(ms));
+    }
+
+    private static String literal(Instant time) {
+        return "TIMESTAMPTZ '" + time + "'";
     }
 
     private static Question find(Ledger ledger, int lane, long wanted, String further) {
@@ -111,8 +128,16 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
         return ledger.below(shown.ends()).plus(shown.amendments().effect());
     }
 
+    private static Tally onTime(Ledger ledger, Shown shown) {
+        Instant start = ledger.timetable().instantAt(0);
+        return ledger.onTimeBelow(shown.ends())
+                .plus(shown.amendments()
+                        .of(event -> !event.time().isBefore(start))
+                        .effect());
+    }
+
     private static Tally before(Ledger ledger, long ms, Shown shown) {
-        return all(ledger, shown.before(ledger.timetable(), ms));
+        return onTime(ledger, shown.before(ledger.timetable(), ms));
     }
 
     private static Question oneRow(String sql, Function<Shown, List<Long>> expected) {
@@ -142,7 +167,7 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
         return (Long) Objects.requireNonNull(row.get(column));
     }
 
-    private static Optional<String> difference(Object expected, Object found) {
+    static Optional<String> difference(Object expected, Object found) {
         return expected.equals(found)
                 ? Optional.empty()
                 : Optional.of("expected %s; found %s".formatted(expected, found));

@@ -1,5 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;

@@ -1,9 +1,17 @@
 package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.harness.queries.Testbed;
-import io.fedcat.harness.queries.tidewater.Logbook.Window;
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Fronts;
+import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.harness.queries.rig.Logbook.Window;
+import io.fedcat.harness.queries.rig.Meter;
+import io.fedcat.harness.queries.rig.S3Requests;
+import io.fedcat.harness.queries.rig.SlowS3;
+import io.fedcat.harness.queries.rig.Sql;
 import io.fedcat.local.Patience;
 import io.fedcat.local.net.Port;
 import io.fedcat.model.table.LaneBounds;
@@ -12,15 +20,15 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Trimming;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -49,42 +57,59 @@ final class Run {
     private final StatementLoad statements;
     private final Analysts analysts;
     private final FrontLoad front;
+    private final StockEngine engine;
+    private final Trims trims;
+    private final HistoryTrials trials;
+    private final Optional<PaddedFiles> padded;
     private final Meter meter;
     private final Window measured;
 
-    Run(TidewaterBenchmark plan, Testbed testbed) throws IOException {
+    Run(TidewaterBenchmark plan, Testbed testbed, History history) throws IOException {
         this.plan = plan;
         this.testbed = testbed;
-        scorecard = new Scorecard(logbook, plan.deployment.s3Delays);
-        deployment = new Deployment(testbed, eventLoop(), plan.deployment, plan.traffic);
+        scorecard = new Scorecard(logbook);
+        deployment = new Deployment(testbed, testbed.eventLoop(), plan.deployment, plan.traffic, history.files() > 0);
         catalog = FedcatClient.connect(deployment.catalogUrls);
         testbed.onClose(catalog::close);
         Stores stores = new Stores(StoreSettings.read(deployment.storeSettings));
         testbed.onClose(stores::close);
         context = WorkerContext.of(catalog, stores, Deployment.TABLE, "bench-queries");
         Trimming.permit(context, Deployment.LOG, holders -> true);
+        cuts = new Cuts(catalog, plan.traffic);
+        padded = history.files() == 0 ? Optional.empty() : Optional.of(write(history));
+
+        long startedNanos = System.nanoTime();
+        deployment.start(plan.deployment);
+        Sql sql = new Sql(deployment.sqlUrls(), plan::patience);
+        testbed.onClose(sql::close);
+        trials = new HistoryTrials(history, sql, fronts(), deployment.bucket, logbook, plan.patience());
+        if (history.files() > 0) {
+            testbed.say("waiting for the first answers");
+            scorecard.addAll(trials.beforeTheLoad(startedNanos));
+        }
 
         timetable = new Timetable(plan.traffic, Instant.now().plus(HEAD_START).truncatedTo(ChronoUnit.MILLIS));
-        ledger = new Ledger(plan.traffic.seed, timetable, plan.traffic.badPercent);
+        ledger = new Ledger(plan.traffic, timetable, history);
         measured = new Window(plan.warmUpSeconds * 1000L, (plan.warmUpSeconds + plan.seconds) * 1000L);
-        cuts = new Cuts(catalog, plan.traffic);
         feed = new Feed(ledger, logbook);
         testbed.onClose(feed::close);
         rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic, plan.deployment.stayInRowStore());
         statements = new StatementLoad(deployment.sqlUrls().get(0), ledger, logbook, cuts);
         testbed.onClose(statements::close);
-        analysts = new Analysts(deployment.sqlUrls(), ledger, logbook, cuts, rowStore, statements);
-        testbed.onClose(analysts::close);
-        front = new FrontLoad(
-                new Fronts(
-                        eventLoop(),
-                        deployment.frontPorts.stream().map(Port::number).toList()),
-                deployment.bucket,
+        analysts = new Analysts(sql, ledger, logbook, cuts, rowStore, statements);
+        front = new FrontLoad(fronts(), deployment.bucket, ledger, logbook, cuts, statements);
+        testbed.onClose(front::close);
+        engine = new StockEngine(
+                deployment.frontPorts.get(0).number(),
+                settingsOfAnEngine(),
                 ledger,
                 logbook,
                 cuts,
-                statements);
-        testbed.onClose(front::close);
+                statements,
+                plan.patience());
+        testbed.onClose(engine::close);
+        trims = new Trims(deployment.kafka.address(), timetable, logbook);
+        testbed.onClose(trims::close);
         meter = new Meter(deployment::processes);
     }
 
@@ -98,18 +123,86 @@ final class Run {
                 "the last cut",
                 Optional.of("expected all %s acknowledged events; found %s".formatted(feed.acknowledged(), shown))
                         .filter(any -> shown != feed.acknowledged()));
-        Path files = Files.createDirectories(testbed.dir().resolve("snapshot"));
         Question.Shown all = new Question.Shown(
-                Cuts.endsOf(cuts.fresh(), plan.traffic),
+                cuts.endsOf(cuts.fresh()),
                 rowStore.correctionsSaved(),
                 rowStore.correctionsBegun(),
-                statements.upTo(cuts.fresh().changedAt()));
-        front.download(files);
+                statements.upTo(cuts.fresh().changedAt()),
+                0);
+        Optional<Path> files = download();
+        if (padded.isPresent() && shown == feed.acknowledged()) {
+            scorecard.addAll(trials.afterTheLoad(ledger.history().liveRows()
+                    + ledger.below(all.ends()).plus(all.amendments().effect()).rows()));
+        }
+        if (files.isPresent()) {
+            useFiles(files.get(), all);
+        } else {
+            scorecard.addQueries(measured, new Window(0, 0));
+        }
+        return scorecard.report(
+                plan.describe(deployment.s3Name()) + ledger.history().describe(), measured, feed.wentAstray());
+    }
+
+    private PaddedFiles write(History history) throws IOException {
+        testbed.say("writing %s files of history".formatted(history.files()));
+        PaddedFiles files = new PaddedFiles(
+                testbed.eventLoop(),
+                deployment.bucket,
+                deployment.s3.location(),
+                testbed.dir().resolve("history"));
+        testbed.onClose(files::close);
+        SlowS3 proxy = deployment.slowS3.orElseThrow();
+        proxy.standIn(files::answer);
+        HistoryWriter writer = new HistoryWriter(history, deployment, files, context, cuts.fresh());
+        if (history.own() > 0) {
+            writer.writeOwnFiles(catalog);
+        }
+        if (history.attached() > 0) {
+            String metadata = writer.writeOwnersTable(Event.columns(plan.traffic.extraColumns));
+            testbed.say("attaching them, without S3's delays");
+            S3Requests before = proxy.requests();
+            deployment.product.run("table", "attach-iceberg", Deployment.TABLE.toString(), metadata, "--no-checksums");
+            scorecard.addAll(List.of(new Amount(
+                    "Attaching took",
+                    proxy.requests().minus(before).all() / (double) history.attached(),
+                    "requests a file")));
+        }
+        return files;
+    }
+
+    /** An engine waits for S3 too, but its requests are not the product's. */
+    private Map<String, String> settingsOfAnEngine() {
+        SlowS3 proxy = new SlowS3(testbed.eventLoop(), URI.create("http://" + deployment.s3.address()));
+        proxy.delay(plan.deployment.delays());
+        return proxy.inFrontOf(deployment.s3.settings());
+    }
+
+    private Fronts fronts() {
+        return new Fronts(
+                testbed.eventLoop(),
+                deployment.frontPorts.stream().map(Port::number).toList());
+    }
+
+    /** It is empty if no front answers. */
+    private Optional<Path> download() throws IOException {
+        Path files = Files.createDirectories(testbed.dir().resolve("snapshot"));
+        try {
+            front.download(
+                    files, path -> padded.filter(history -> history.has(path)).isPresent());
+            return Optional.of(files);
+        } catch (Exception e) {
+            logbook.failed("fetching the last snapshot", e);
+            return Optional.empty();
+        }
+    }
+
+    /** Checks the last snapshot's files, and times the yardsticks on them. */
+    private void useFiles(Path files, Question.Shown all) throws InterruptedException, SQLException {
         try (PlainDuckDb plain = new PlainDuckDb(testbed.dir(), ledger, logbook)) {
             plain.check(files, all);
             if (plan.withoutYardstick) {
                 scorecard.addQueries(measured, new Window(0, 0));
-                return scorecard.report(plan.describe(deployment.s3Name()));
+                return;
             }
             testbed.say("waiting for the movers, and then timing plain DuckDB");
             awaitRest();
@@ -124,11 +217,10 @@ final class Run {
                         "at rest", atRest, timePlain(plain, plain.compact(files, all, measured.toMs())), SHARE_AT_REST);
             }
         }
-        return scorecard.report(plan.describe(deployment.s3Name()));
     }
 
     private void offerTheLoad() throws IOException, InterruptedException {
-        try (Crew crew = new Crew(timetable, logbook, measured.toMs())) {
+        try (Crew crew = new Crew(timetable::nowMs, logbook, measured.toMs())) {
             feed.start(crew, deployment.kafka.address(), plan.traffic);
             sleepUntil(0);
             testbed.say("warming up");
@@ -137,6 +229,8 @@ final class Run {
             crew.offer("statement", plan.statements, statements::send);
             crew.pace("meter", 1, (number, due) -> meter.read());
             crew.pace(FrontLoad.LOAD_TABLE, plan.loadTables, (number, due) -> front.call(due));
+            crew.offer(StockEngine.PLAN, plan.plans, (number, due) -> engine.plan(due));
+            crew.pace(Trims.UNTRIMMED, 1, (number, due) -> trims.note());
             crew.offer(Analysts.FRESHNESS, plan.probes, (number, due) -> analysts.chaseNewEvent(feed));
             Crew.Work query = (number, due) -> analysts.ask(Question.Kind.inTurn(number), timetable.nowMs(), due);
             crew.offer("query", plan.clients == 0 ? plan.queries : 0, query);
@@ -184,7 +278,7 @@ final class Run {
 
     private Window withClients(Crew.Work query) throws InterruptedException {
         Window window = new Window(timetable.nowMs(), timetable.nowMs() + YARDSTICK_MS);
-        try (Crew crew = new Crew(timetable, logbook, window.toMs())) {
+        try (Crew crew = new Crew(timetable::nowMs, logbook, window.toMs())) {
             hire(crew, Math.max(1, plan.clients), query);
             awaitStragglers(crew);
         }
@@ -212,11 +306,10 @@ final class Run {
                         Cuts.total(table.source(Deployment.LOG).lanes().start()),
                 "Rows that entered the row store",
                         Cuts.total(table.source(Deployment.ROWS).lanes().end()),
+                "Events that were trimmed", Cuts.total(trims.firstOffsets()),
                 "Corrections saved", rowStore.correctionsSaved()));
-        Map<String, Long> requests = new TreeMap<>();
-        deployment.slowS3.ifPresent(
-                s3 -> requests.putAll(Map.of("Reads from S3", s3.reads.sum(), "Writes to S3", s3.writes.sum())));
-        return new Scorecard.Reading(timetable.nowMs(), feed.acknowledged(), counts, requests, meter.read());
+        return new Scorecard.Reading(
+                timetable.nowMs(), feed.acknowledged(), counts, deployment.slowS3.map(SlowS3::requests), meter.read());
     }
 
     private long published() {
@@ -225,11 +318,5 @@ final class Run {
 
     private void sleepUntil(long ms) throws InterruptedException {
         Thread.sleep(Math.max(0, ms - timetable.nowMs()));
-    }
-
-    private Vertx eventLoop() {
-        Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
-        testbed.onClose(vertx::close);
-        return vertx;
     }
 }

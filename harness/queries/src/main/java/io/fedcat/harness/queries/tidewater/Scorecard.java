@@ -2,8 +2,12 @@ package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Figure;
+import io.fedcat.harness.queries.Headline;
 import io.fedcat.harness.queries.Report;
-import io.fedcat.harness.queries.tidewater.Logbook.Window;
+import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.harness.queries.rig.Logbook.Window;
+import io.fedcat.harness.queries.rig.Meter;
+import io.fedcat.harness.queries.rig.S3Requests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +18,17 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what a run has noted into figures, and holds them to the targets. */
 final class Scorecard {
-    private static final Duration LOAD_TABLE = Duration.ofMillis(50);
+    private static final Duration LOAD_TABLE = Duration.ofMillis(100);
+    private static final Duration FRESHNESS = Duration.ofSeconds(1);
+    private static final Duration PLAN = Duration.ofSeconds(1);
     private static final Duration LATE = Duration.ofMillis(100);
     private static final double TIMES_DUCKDB = 1.5;
     private static final double SLACK_MS = 50;
-    private static final double CPU_FOR_A_MILLION = 8;
+    private static final double CPU_FOR_A_MILLION = 5;
     private static final double HIDDEN_S = 3;
     private static final double RECOVERY_S = 15;
 
@@ -34,36 +41,42 @@ final class Scorecard {
             long atMs,
             long events,
             Map<String, Long> counts,
-            Map<String, Long> s3Requests,
+            Optional<S3Requests> s3Requests,
             Map<String, Meter.Use> use) {}
 
     private final Logbook logbook;
-    private final Duration freshness;
     private final List<Figure> figures = new ArrayList<>();
     private final List<Amount> amounts = new ArrayList<>();
+    private double poolCores;
+    private @Nullable Double dollars;
 
-    Scorecard(Logbook logbook, boolean s3Delays) {
+    Scorecard(Logbook logbook) {
         this.logbook = logbook;
-        this.freshness = Duration.ofSeconds(s3Delays ? 2 : 1);
+    }
+
+    void addAll(List<Amount> more) {
+        amounts.addAll(more);
     }
 
     void addTimes(Window measured) {
-        add(FrontLoad.LOAD_TABLE, measured, figure -> withP99Target(figure, LOAD_TABLE));
-        add(Analysts.FRESHNESS, measured, figure -> withP99Target(figure, freshness));
+        add(FrontLoad.LOAD_TABLE, measured, figure -> figure.withP99Target(LOAD_TABLE));
+        add(Analysts.FRESHNESS, measured, figure -> figure.withP99Target(FRESHNESS));
+        add(StockEngine.PLAN, measured, figure -> figure.withP99Target(PLAN));
         Stream.of(
                         RowStoreLoad.INSERT,
                         RowStoreLoad.CORRECT,
                         StatementLoad.DELETE,
                         StatementLoad.UPDATE,
                         Cuts.UNPUBLISHED,
-                        Cuts.STAY)
+                        Cuts.STAY,
+                        Trims.UNTRIMMED)
                 .forEach(work -> add(work, measured, figure -> figure));
-        add(Feed.LATENESS, measured, figure -> withP99Target(figure, LATE));
+        add(Feed.LATENESS, measured, figure -> figure.withP99Target(LATE));
     }
 
     void addQueries(Window measured, Window ofDuckDb) {
         for (Question.Kind kind : Question.Kind.values()) {
-            Optional<Figure> yardstick = figure(kind.title + PlainDuckDb.SUFFIX, ofDuckDb);
+            Optional<Figure> yardstick = logbook.figure(kind.title + PlainDuckDb.SUFFIX, ofDuckDb);
             add(
                     kind.title,
                     measured,
@@ -87,17 +100,17 @@ final class Scorecard {
         to.counts()
                 .forEach((what, count) -> amounts.add(
                         new Amount(what, (count - from.counts().getOrDefault(what, 0L)) / seconds, "a second", null)));
-        to.s3Requests()
-                .forEach((what, count) -> amounts.add(new Amount(
-                        what,
-                        (count - from.s3Requests().getOrDefault(what, 0L)) / millions,
-                        "a million events",
-                        null)));
+        to.s3Requests().map(all -> all.minus(from.s3Requests().orElseThrow())).ifPresent(made -> {
+            amounts.add(new Amount("Reads from S3", (made.gets() + made.listings()) / millions, "a million events"));
+            amounts.add(new Amount("Writes to S3", (made.puts() + made.deletes()) / millions, "a million events"));
+            dollars = made.dollarsAMonth(seconds);
+        });
         double ofPoolsAndFront = 0;
         for (Map.Entry<String, Meter.Use> group : to.use().entrySet()) {
             Meter.Use before = from.use().getOrDefault(group.getKey(), new Meter.Use(0, 0));
             double cost = (group.getValue().cpuSeconds() - before.cpuSeconds()) / millions;
             ofPoolsAndFront += List.of(Deployment.POOL, Deployment.FRONT).contains(group.getKey()) ? cost : 0;
+            poolCores += group.getKey().equals(Deployment.POOL) ? cost * millions / seconds : 0;
             String unit = "s a million events; memory from %s to %s MiB".formatted((long) before.residentMib(), (long)
                     group.getValue().residentMib());
             amounts.add(new Amount("Processor time of " + group.getKey(), cost, unit, null));
@@ -108,12 +121,12 @@ final class Scorecard {
 
     /** @param after from the fault to the end of the load */
     void addRecovery(Window after) {
-        figure(Analysts.FRESHNESS, after)
+        logbook.figure(Analysts.FRESHNESS, after)
                 .ifPresent(figure -> amounts.add(
                         new Amount("After the fault, new events were hidden for", figure.maxMs() / 1000, "s", null)
                                 .atMost(HIDDEN_S)));
         long lastSlowMs = Stream.concat(
-                        slowerThan(freshness, Analysts.FRESHNESS, after),
+                        slowerThan(FRESHNESS, Analysts.FRESHNESS, after),
                         slowerThan(LOAD_TABLE, FrontLoad.LOAD_TABLE, after))
                 .mapToLong(Logbook.Sample::atMs)
                 .reduce(after.fromMs(), Math::max);
@@ -124,11 +137,12 @@ final class Scorecard {
                         null)
                 .atMost(RECOVERY_S));
         Window recovered = new Window(after.fromMs() + (long) (1000 * RECOVERY_S), after.toMs());
-        new TreeMap<>(Map.of(FrontLoad.LOAD_TABLE, LOAD_TABLE, Analysts.FRESHNESS, freshness))
+        new TreeMap<>(Map.of(FrontLoad.LOAD_TABLE, LOAD_TABLE, Analysts.FRESHNESS, FRESHNESS))
                 .forEach((work, limit) -> {
                     List<Duration> times = logbook.times(work, recovered);
                     if (!times.isEmpty()) {
-                        figures.add(withP99Target(Figure.of(work + ", from 15 s after the fault", times), limit));
+                        figures.add(Figure.of(work + ", from 15 s after the fault", times)
+                                .withP99Target(limit));
                     }
                 });
     }
@@ -136,14 +150,34 @@ final class Scorecard {
     /** For people: the longest time that the work took in each second. */
     String course(String work, Window window) {
         return LongStream.iterate(window.fromMs(), window::has, ms -> ms + 1000)
-                .mapToObj(ms -> figure(work, new Window(ms, ms + 1000))
+                .mapToObj(ms -> logbook.figure(work, new Window(ms, ms + 1000))
                         .map(second -> Long.toString((long) second.maxMs()))
                         .orElse("-"))
                 .collect(Collectors.joining(" ", work + ", the most ms in each second: ", ""));
     }
 
-    Report report(String setup) {
-        return new Report(setup, figures, amounts, logbook.failures(), logbook.checked(), logbook.wrong());
+    /** @param wentAstray whether the producers failed to send what was planned */
+    Report report(String setup, Window measured, boolean wentAstray) {
+        Double late = p99Ms(measured, Stream.of(Feed.LATENESS));
+        Headline headline = new Headline(
+                logbook.wrong().size(),
+                logbook.failed(),
+                wentAstray || late == null || late > LATE.toMillis(),
+                p99Ms(measured, Stream.of(Analysts.FRESHNESS)),
+                p99Ms(measured, Stream.of(FrontLoad.LOAD_TABLE)),
+                p99Ms(measured, Stream.of(Question.Kind.values()).map(kind -> kind.title)),
+                poolCores,
+                dollars,
+                logbook.figure(Trims.UNTRIMMED, measured)
+                        .map(age -> age.maxMs() / 1000)
+                        .orElse(null));
+        return new Report(setup, figures, amounts, logbook.failures(), logbook.checked(), logbook.wrong(), headline);
+    }
+
+    private @Nullable Double p99Ms(Window measured, Stream<String> works) {
+        List<Duration> times =
+                works.flatMap(work -> logbook.times(work, measured).stream()).toList();
+        return times.isEmpty() ? null : Figure.of("", times).p99Ms();
     }
 
     private Stream<Logbook.Sample> slowerThan(Duration limit, String work, Window window) {
@@ -156,8 +190,8 @@ final class Scorecard {
         Window untilItsEnd = new Window(Long.MIN_VALUE, window.toMs());
         return Stream.of(Question.Kind.values())
                         .flatMap(kind -> logbook.samples(kind.title + suffix, untilItsEnd).stream())
-                        .filter(sample ->
-                                window.has(sample.atMs() + sample.took().toMillis()))
+                        .filter(sample -> !sample.failed()
+                                && window.has(sample.atMs() + sample.took().toMillis()))
                         .count()
                 / window.seconds();
     }
@@ -166,20 +200,10 @@ final class Scorecard {
         long failed = logbook.samples(work, window).stream()
                 .filter(Logbook.Sample::failed)
                 .count();
-        figure(work, window)
+        logbook.figure(work, window)
                 .map(figure ->
                         failed == 0 ? target.apply(figure) : figure.withTarget("no failure; found " + failed, false))
                 .ifPresent(figures::add);
-    }
-
-    private Optional<Figure> figure(String work, Window window) {
-        return Optional.of(logbook.times(work, window))
-                .filter(times -> !times.isEmpty())
-                .map(times -> Figure.of(work, times));
-    }
-
-    private static Figure withP99Target(Figure figure, Duration limit) {
-        return figure.withTarget("p99 of " + limit.toMillis(), figure.p99Ms() <= limit.toMillis());
     }
 
     private static Figure against(Figure figure, Figure plain) {

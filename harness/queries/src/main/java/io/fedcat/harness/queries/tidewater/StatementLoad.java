@@ -2,6 +2,8 @@ package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.client.SqlServerClient;
+import io.fedcat.harness.queries.rig.Crew;
+import io.fedcat.harness.queries.rig.Logbook;
 import io.fedcat.harness.queries.tidewater.Amendments.Amendment;
 import java.io.IOException;
 import java.net.URI;
@@ -33,6 +35,10 @@ final class StatementLoad implements AutoCloseable {
     /** @param version of an answer that has been received */
     Amendments upTo(long version) {
         return new Amendments(List.copyOf(sent.values()), version);
+    }
+
+    int sent() {
+        return sent.size();
     }
 
     /** Half of the statements are about the newest quarter of the events, so the log's rows die as well as the files'. */

@@ -6,6 +6,7 @@ import io.fedcat.harness.queries.Testbed;
 import io.fedcat.model.Limits;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,6 +78,32 @@ public final class TidewaterBenchmark extends Benchmark {
     @Nullable
     Fault fault;
 
+    @Option(
+            names = "--plans",
+            paramLabel = "N",
+            description = "Scans of the last minute a second that Iceberg's own library loads and plans.")
+    double plans = 0.5;
+
+    @Option(
+            names = "--history-files",
+            paramLabel = "N",
+            description = "Files of 128 MiB that the table begins with. 300000 are 100 days.")
+    int historyFiles;
+
+    @Option(names = "--dead-rows", paramLabel = "N", description = "Deleted rows, scattered over those files.")
+    int deadRows;
+
+    @Option(
+            names = "--attached",
+            description = "Attach the history as somebody else's Iceberg table. The newest files keep the dead rows.")
+    boolean attached;
+
+    @Option(
+            names = "--patience",
+            paramLabel = "SECONDS",
+            description = "After so long, a query or a first answer counts as failed.")
+    int patienceSeconds = 60;
+
     @Option(names = "--no-yardstick", description = "Check the answers, but do not time plain DuckDB afterwards.")
     boolean withoutYardstick;
 
@@ -88,11 +115,23 @@ public final class TidewaterBenchmark extends Benchmark {
         Limits.between("--pools", deployment.pools, 1, 64);
         Limits.between("--sql-servers", deployment.sqlServers, 1, 64);
         Limits.between("--fronts", deployment.fronts, 1, 64);
+        Limits.between("--history-files", historyFiles, attached ? 1 : 0, 10_000_000);
+        Limits.between("--patience", patienceSeconds, 1, 86_400);
+        Limits.between("--late-percent", (long) Math.ceil(traffic.latePercent), 0, 100);
+        if (traffic.latePercent > 0) {
+            // A late event's time must lie before every range that is asked for.
+            Limits.between("--warm-up and --seconds together, with late events", warmUpSeconds + seconds, 1, 80_000);
+        }
+        History history = History.of(historyFiles, deadRows, attached);
         try {
-            return new Run(this, testbed).play();
+            return new Run(this, testbed, history).play();
         } catch (SQLException e) {
             throw new IOException("plain DuckDB failed: " + e.getMessage(), e);
         }
+    }
+
+    Duration patience() {
+        return Duration.ofSeconds(patienceSeconds);
     }
 
     String describe(String s3) {
@@ -100,7 +139,8 @@ public final class TidewaterBenchmark extends Benchmark {
                         + " Pools: %s. S3: %s%s. Cores: %s. Seed: %s. %s s were measured, after %s s.")
                 .formatted(
                         traffic.events,
-                        traffic.bursts ? " in bursts" : "",
+                        (traffic.bursts ? " in bursts" : "")
+                                + (traffic.latePercent > 0 ? ", %s%% of them late".formatted(traffic.latePercent) : ""),
                         traffic.format.name().toUpperCase(Locale.ROOT),
                         Event.columns(traffic.extraColumns).size(),
                         traffic.route,
@@ -110,7 +150,7 @@ public final class TidewaterBenchmark extends Benchmark {
                         statements,
                         deployment.pools,
                         s3,
-                        deployment.s3Delays ? ", with delays" : "",
+                        deployment.delays().describe(),
                         Runtime.getRuntime().availableProcessors(),
                         traffic.seed,
                         seconds,

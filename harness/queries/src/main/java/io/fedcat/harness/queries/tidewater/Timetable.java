@@ -1,6 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.model.table.LaneVector;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -14,6 +15,7 @@ final class Timetable {
     static final int PARTITIONS = 256;
     static final int INSERTS = PARTITIONS;
     static final int LANES = PARTITIONS + 1;
+    static final long DAY_MS = 86_400_000;
 
     private static final int SHIPMENTS = 1_000_000;
 
@@ -75,6 +77,21 @@ final class Timetable {
             }
         }
         return low;
+    }
+
+    /** How long ago the oldest of the topic's events from these positions on was due. */
+    Duration ageOfOldest(LaneVector positions) {
+        long nowMs = nowMs();
+        long oldestMs = IntStream.range(0, PARTITIONS)
+                .mapToLong(lane -> dueAtMs(lane, positions.get(lane)))
+                .reduce(nowMs, Math::min);
+        return Duration.ofMillis(nowMs - oldestMs);
+    }
+
+    /** When an event was due. A late one's time is earlier than that by whole days. */
+    long dueAtMs(Event event) {
+        long ms = event.time().toEpochMilli() - start.toEpochMilli();
+        return ms < 0 ? Math.floorMod(ms, DAY_MS) : ms;
     }
 
     LaneVector countsBefore(long ms) {

@@ -64,6 +64,12 @@ final class Traffic {
     double badPercent;
 
     @Option(
+            names = "--late-percent",
+            paramLabel = "P",
+            description = "So many of a hundred events have a time from one to seven days ago.")
+    double latePercent;
+
+    @Option(
             names = "--seed",
             paramLabel = "S",
             description = "Chooses the values and the skew. It is random unless given.")

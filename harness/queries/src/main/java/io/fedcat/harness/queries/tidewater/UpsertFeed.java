@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Crew;
 import io.fedcat.local.Patience;
 import io.fedcat.local.stores.KafkaBroker;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.fedcat.harness.queries.tidewater;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.harness.queries.rig.Crew;
 import io.fedcat.local.Patience;
 import java.io.IOException;
 import java.io.UncheckedIOException;

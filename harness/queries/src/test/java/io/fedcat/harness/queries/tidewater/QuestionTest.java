@@ -52,6 +52,24 @@ class QuestionTest {
     }
 
     @Test
+    void lateEventsAreInNoRecentRange() throws SQLException {
+        traffic.latePercent = 30;
+
+        assertThat(faultsAfter("SELECT 1")).isEmpty();
+        assertThat(faultsAfter("DELETE FROM t WHERE event_time < TIMESTAMPTZ '2025-12-25 12:00:00Z'"))
+                .contains("COUNT", "GROUPS")
+                .doesNotContain("RECENT", "OLD");
+    }
+
+    @Test
+    void deathsAreDistinctAndSpareTheAttachedFiles() {
+        History history = History.of(30, 700, true);
+
+        assertThat(history.survivors(0, 30)).hasSize(30 * History.ROWS - 700);
+        assertThat(history.survivors(0, history.attached())).hasSize(27 * History.ROWS);
+    }
+
+    @Test
     void burstsKeepTheMeanRateAndHotPartitionsGetHalf() {
         traffic.events = 100_000;
         traffic.insertsBesideEvents = 0;
@@ -79,7 +97,7 @@ class QuestionTest {
     }
 
     private Ledger ledger() {
-        return new Ledger(traffic.seed, new Timetable(traffic, Instant.parse("2026-01-01T00:00:00Z")));
+        return new Ledger(traffic, new Timetable(traffic, Instant.parse("2026-01-01T00:00:00Z")), History.NONE);
     }
 
     private List<String> faultsAfter(String damage) throws SQLException {
@@ -93,7 +111,7 @@ class QuestionTest {
         for (int lane = 0; lane < Timetable.LANES; lane++) {
             ends = ends.with(lane, ends.get(lane) + 1);
         }
-        Question.Shown shown = new Question.Shown(ends, 0, 0, amendments);
+        Question.Shown shown = new Question.Shown(ends, 0, 0, amendments, 0);
         try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = database.createStatement()) {
             fill(database, ledger, ends);

@@ -35,7 +35,7 @@ class TidewaterLongIT {
     @ValueSource(
             strings = {
                 "--s3-delays --bursts --fault kill-pool",
-                "--route rows --format avro --extra-columns 3 --clients 1"
+                "--no-s3-delays --route rows --format avro --extra-columns 3 --clients 1"
             })
     void everyAnswerIsRightAndEveryKindOfWorkIsMeasured(String options, @TempDir Path dir) throws IOException {
         Path file = dir.resolve("report.json");
@@ -52,6 +52,8 @@ class TidewaterLongIT {
                 .contains(
                         FrontLoad.LOAD_TABLE,
                         Analysts.FRESHNESS,
+                        StockEngine.PLAN,
+                        Trims.UNTRIMMED,
                         Question.Kind.GROUPS.title,
                         Question.Kind.KEY.title + PlainDuckDb.SUFFIX);
         assertThat(report.amounts())

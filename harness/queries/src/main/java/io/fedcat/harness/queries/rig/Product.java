@@ -1,4 +1,4 @@
-package io.fedcat.harness.queries.tidewater;
+package io.fedcat.harness.queries.rig;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -22,10 +22,15 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** The build that is measured. It is run only through its command, so it may be another release. Its processes end with this JVM. */
-final class Product implements AutoCloseable {
+public final class Product implements AutoCloseable {
     private static final int USUAL_PORT = 7400;
 
-    record Node(String name, String url, long pid, boolean isLeader) {}
+    /** The launcher of the build that this code is part of. */
+    public static Path ownLauncher() {
+        return Path.of(System.getProperty("fedcat.home", ""), "bin", "fedcat");
+    }
+
+    public record Node(String name, String url, long pid, boolean isLeader) {}
 
     private final Path launcher;
     private final Path dir;
@@ -35,7 +40,7 @@ final class Product implements AutoCloseable {
     private final Map<String, ProcessBuilder> services = new ConcurrentHashMap<>();
     private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
 
-    Product(Path launcher, Path dir, Path logs, Path storeSettings) throws IOException {
+    public Product(Path launcher, Path dir, Path logs, Path storeSettings) throws IOException {
         this.launcher = launcher.toAbsolutePath();
         this.dir = dir;
         this.logs = Files.createDirectories(logs);
@@ -44,16 +49,20 @@ final class Product implements AutoCloseable {
         environment.put("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + Files.createDirectories(dir.resolve("tmp")));
     }
 
-    /** Returns the catalog's URLs. */
-    String startCatalog(Duration retention) throws IOException {
-        found(retention);
+    /**
+     * Returns the catalog's URLs.
+     *
+     * @param options further ones for {@code cluster up}
+     */
+    public String startCatalog(Duration retention, String... options) throws IOException {
+        found(retention, options);
         String urls = String.join(",", nodes().stream().map(Node::url).toList());
         environment.put("FEDCAT_URL", urls);
         return urls;
     }
 
     /** The catalog's nodes that run now. */
-    List<Node> nodes() throws IOException {
+    public List<Node> nodes() throws IOException {
         JsonNode status = new ObjectMapper().readTree(run("cluster", "status", "--dir", clusterDir(), "--json"));
         List<Node> nodes = StreamSupport.stream(status.get("nodes").spliterator(), false)
                 .filter(node -> node.path("pid").asLong() > 0)
@@ -68,12 +77,13 @@ final class Product implements AutoCloseable {
     }
 
     /** @param jvmOptions in which {@code NAME} stands for the service's name */
-    void startService(String name, String jvmOptions, String... arguments) throws IOException {
+    public void startService(String name, String jvmOptions, String... arguments) throws IOException {
         startService(List.of(), name, jvmOptions, arguments);
     }
 
     /** @param wrapper the words of a command that then becomes the service */
-    void startService(List<String> wrapper, String name, String jvmOptions, String... arguments) throws IOException {
+    public void startService(List<String> wrapper, String name, String jvmOptions, String... arguments)
+            throws IOException {
         ProcessBuilder command = command(arguments).redirectErrorStream(true).redirectOutput(log(name));
         command.command().addAll(0, wrapper);
         command.environment().put("FEDCAT_JAVA_OPTS", jvmOptions.replace("NAME", name));
@@ -82,13 +92,13 @@ final class Product implements AutoCloseable {
     }
 
     /** Starts another system's process, which ends with these. */
-    void startPeer(String name, List<String> command) throws IOException {
+    public void startPeer(String name, List<String> command) throws IOException {
         services.put(name, new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log(name)));
         restart(name);
     }
 
     /** Starts a service or a node that has ended. */
-    void restart(String name) throws IOException {
+    public void restart(String name) throws IOException {
         ProcessBuilder service = services.get(name);
         if (service == null) {
             run("cluster", "start-node", name, "--dir", clusterDir());
@@ -98,17 +108,17 @@ final class Product implements AutoCloseable {
         }
     }
 
-    ProcessHandle process(String name) {
+    public ProcessHandle process(String name) {
         return Objects.requireNonNull(processes.get(name));
     }
 
     /** The nodes and the services, by name. */
-    Map<String, ProcessHandle> processes() {
+    public Map<String, ProcessHandle> processes() {
         return Map.copyOf(processes);
     }
 
     /** Runs a command to its end, and returns its output. */
-    String run(String... arguments) throws IOException {
+    public String run(String... arguments) throws IOException {
         Path out = Files.createTempFile(dir, "out", "");
         Path err = Files.createTempFile(dir, "err", "");
         Process process = command(arguments)
@@ -156,10 +166,12 @@ final class Product implements AutoCloseable {
     }
 
     /** The usual port is held meanwhile, so that the command chooses others. */
-    private void found(Duration retention) throws IOException {
+    private void found(Duration retention, String... options) throws IOException {
         Optional<Port> usual = Port.reserve(USUAL_PORT);
         try {
-            run("cluster", "up", "--dir", clusterDir(), "--retention", retention.toSeconds() + "s");
+            Stream<String> up =
+                    Stream.of("cluster", "up", "--dir", clusterDir(), "--retention", retention.toSeconds() + "s");
+            run(Stream.concat(up, Stream.of(options)).toArray(String[]::new));
         } finally {
             usual.ifPresent(Port::close);
         }

@@ -1,4 +1,4 @@
-package io.fedcat.harness.queries.tidewater;
+package io.fedcat.harness.queries.rig;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The processor time and memory of groups of processes, with their descendants. The pools are one group, and the nodes n1, n2 and n3 another. */
-final class Meter {
-    static final String LOAD = "the load";
+public final class Meter {
+    public static final String LOAD = "the load";
 
     /** @param residentMib is known only on Linux */
-    record Use(double cpuSeconds, double residentMib) {
-        Use plus(Use other) {
+    public record Use(double cpuSeconds, double residentMib) {
+        public Use plus(Use other) {
             return new Use(cpuSeconds + other.cpuSeconds, residentMib + other.residentMib);
         }
     }
@@ -25,12 +25,12 @@ final class Meter {
     /** By group, each process that was ever seen. One that has ended keeps the time that it had at the last reading. */
     private final Map<String, Map<ProcessHandle, Use>> seen = new HashMap<>();
 
-    Meter(Supplier<Map<String, ProcessHandle>> roots) {
+    public Meter(Supplier<Map<String, ProcessHandle>> roots) {
         this.roots = roots;
     }
 
     /** Read it about once a second, so that processes which come and go are counted. */
-    synchronized Map<String, Use> read() {
+    public synchronized Map<String, Use> read() {
         seen.values().forEach(group -> group.replaceAll((process, last) -> new Use(last.cpuSeconds(), 0)));
         roots.get()
                 .forEach((name, root) -> Stream.concat(Stream.of(root), root.descendants())

@@ -1,5 +1,6 @@
-package io.fedcat.harness.queries.tidewater;
+package io.fedcat.harness.queries.rig;
 
+import io.fedcat.harness.queries.Figure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,22 +12,22 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What happened in a run: how long each piece of work took, what failed, and what was wrong. It is safe for any threads. */
-final class Logbook {
+public final class Logbook {
     private static final int MAX_REASON = 200;
 
     /**
      * @param atMs when the work was due
      * @param took until its answer, or its failure
      */
-    record Sample(long atMs, Duration took, boolean failed) {}
+    public record Sample(long atMs, Duration took, boolean failed) {}
 
-    /** A span of the run, in its timetable's milliseconds. */
-    record Window(long fromMs, long toMs) {
-        double seconds() {
+    /** A span of the run, in milliseconds since its start. */
+    public record Window(long fromMs, long toMs) {
+        public double seconds() {
             return (toMs - fromMs) / 1000.0;
         }
 
-        boolean has(long ms) {
+        public boolean has(long ms) {
             return ms >= fromMs && ms < toMs;
         }
     }
@@ -36,44 +37,54 @@ final class Logbook {
     private final Queue<String> wrong = new ConcurrentLinkedQueue<>();
     private final AtomicLong checked = new AtomicLong();
 
-    void note(String work, long atMs, Duration took) {
+    public void note(String work, long atMs, Duration took) {
         note(work, new Sample(atMs, took, false));
     }
 
-    void note(String work, Sample sample) {
+    public void note(String work, Sample sample) {
         samples.computeIfAbsent(work, unused -> new ConcurrentLinkedQueue<>()).add(sample);
     }
 
     /** Failures that differ only in their numbers count as one kind. */
-    void failed(String work, Throwable why) {
+    public void failed(String work, Throwable why) {
         String reason = (work + ": " + why).replaceAll("[0-9]+", "N");
         failures.merge(reason.substring(0, Math.min(MAX_REASON, reason.length())), 1L, Long::sum);
     }
 
-    void checked(String what, Optional<String> fault) {
+    public void checked(String what, Optional<String> fault) {
         checked.incrementAndGet();
         fault.ifPresent(found -> wrong.add(what + ": " + found));
     }
 
-    List<Sample> samples(String work, Window window) {
+    public List<Sample> samples(String work, Window window) {
         return samples.getOrDefault(work, new ConcurrentLinkedQueue<>()).stream()
                 .filter(sample -> window.has(sample.atMs()))
                 .toList();
     }
 
-    List<Duration> times(String work, Window window) {
+    public List<Duration> times(String work, Window window) {
         return samples(work, window).stream().map(Sample::took).toList();
     }
 
-    Map<String, Long> failures() {
+    public Map<String, Long> failures() {
         return new TreeMap<>(failures);
     }
 
-    List<String> wrong() {
+    public long failed() {
+        return failures.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public Optional<Figure> figure(String work, Window window) {
+        return Optional.of(times(work, window))
+                .filter(times -> !times.isEmpty())
+                .map(times -> Figure.of(work, times));
+    }
+
+    public List<String> wrong() {
         return List.copyOf(wrong);
     }
 
-    long checked() {
+    public long checked() {
         return checked.get();
     }
 }

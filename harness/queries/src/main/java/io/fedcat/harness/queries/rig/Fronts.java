@@ -1,4 +1,4 @@
-package io.fedcat.harness.queries.tidewater;
+package io.fedcat.harness.queries.rig;
 
 import io.fedcat.local.net.Port;
 import io.vertx.core.Future;
@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Stands in for a load balancer. The fronts take turns. A request that one fails, or leaves open for a second, goes to the next too,
  * and that front gets no more until it has answered a health check.
  */
-final class Fronts {
+public final class Fronts {
     private static final int MAX_CONNECTIONS = 2000;
     private static final long PATIENCE_MS = 1000;
 
@@ -28,14 +28,14 @@ final class Fronts {
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
 
-    Fronts(Vertx vertx, List<Integer> ports) {
+    public Fronts(Vertx vertx, List<Integer> ports) {
         this.vertx = vertx;
         this.http = vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS));
         this.ports = ports;
     }
 
     /** The body of a reply with the status 200. */
-    Future<Buffer> get(String path) {
+    public Future<Buffer> get(String path) {
         int port = next();
         Future<Buffer> first = get(port, path);
         if (ports.size() == 1) {
