@@ -32,6 +32,7 @@
     <module>engines/spark</module>
     <module>engines/iceberg-rest</module>
     <module>engines/flight-sql</module>
+    <module>engines/jdbc</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>

@@ -90,9 +90,9 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>flight-sql-jdbc-driver</artifactId>
-      <version>18.3.0</version>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-engines-jdbc</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -22,6 +22,10 @@
       <source>${project.basedir}/../local/src/main/resources/io/fedcat/local/node-jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../engines/jdbc/target/fedcat-jdbc.jar</source>
+      <outputDirectory>jdbc</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -35,6 +35,13 @@
       <version>${duckdb.version}</version>
       <classifier>${release.platform}</classifier>
     </dependency>
+    <!-- To be built first. Its jar for users goes beside lib, and not into it. -->
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-engines-jdbc</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

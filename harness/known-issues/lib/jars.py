@@ -2,7 +2,6 @@
 
 import fcntl
 import hashlib
-import re
 import subprocess
 from pathlib import Path
 
@@ -17,15 +16,9 @@ def _listing(*artifacts: str) -> str:
     return f"<project>{head}<dependencies>{entries}</dependencies></project>"
 
 
-def _documented(driver: str) -> str:
-    return _listing(driver + ":" + re.findall(f"`{driver}` ([0-9.]+)", Path("docs/sql-server.md").read_text())[0])
-
-
 POMS = {
     "kafka": Path("local/src/main/resources/io/fedcat/local/stores/kafka.pom").read_text(),
     "spark": _listing("org.apache.spark:spark-sql_2.13:4.1.1", "org.apache.iceberg:iceberg-spark-runtime-4.1_2.13:1.12.0"),
-    "jdbc": _documented("org.apache.arrow:flight-sql-jdbc-driver"),
-    "adbc": _documented("org.apache.arrow.adbc:adbc-driver-flight-sql"),
 }
 
 

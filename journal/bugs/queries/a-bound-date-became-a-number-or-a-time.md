@@ -1,6 +1,6 @@
 # JDBC binds a date as a number
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: statements/51.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: statements/51.
 
 **Found** by an independent test of statements. `setDate` of 2024-03-05 stored 19787 in a `long` column. Dates and times are confused alike.
 
@@ -16,3 +16,5 @@ In the driver's source, a converter takes only the value, which is an `Integer` 
 | `setLong(19787)` | the same headers and bytes |
 
 **Test.** `JdbcDriverIT.aDateLooksLikeItsCountOfDays` and `underEveryTypeADateATimeAndAnIntLookAlike` hold the proof.
+
+**Fix,** on 2027-01-10. [Our own driver](../../decisions/our-own-jdbc-driver.md) prevents it, and Arrow's is refused such statements. `OwnJdbcDriverIT.aCallThatThrowsHasChangedNothing` and `SqlServerIT.arrowsBareDriverOnlyQueriesWithoutParameters` test that.

@@ -1,6 +1,6 @@
 # JDBC repeats the last batch for an empty one
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: statements/07.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: statements/07.
 
 **Found** by an independent test of statements. A loop that flushes every 100 rows, and at its end, stored 300 rows for 200.
 
@@ -17,3 +17,5 @@ In the driver's source, `executeBatch` replaces the parameters only as it binds 
 | add 7, run, add 7, run | the same headers and bytes |
 
 **Test.** `JdbcDriverIT.anEmptyBatchLooksLikeARepeatedOne` holds the proof.
+
+**Fix,** on 2027-01-10. [Our own driver](../../decisions/our-own-jdbc-driver.md) prevents it, and Arrow's is refused such statements. `OwnJdbcDriverIT.aBatchRunsEachOfItsEntriesOnce` and `SqlServerIT.arrowsBareDriverOnlyQueriesWithoutParameters` test that.

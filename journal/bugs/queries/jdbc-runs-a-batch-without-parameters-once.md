@@ -1,6 +1,6 @@
 # JDBC runs a batch without parameters once
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: statements/16.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: statements/16.
 
 **Found** by an independent test of statements. Three `addBatch` of `SET n = n + 1` added 1.
 
@@ -24,3 +24,5 @@ A server's only choices before that call are the parameters and the columns that
 | a column that the SQL lacks | `Statement.executeUpdate` is then sent as a query, so a batch could be refused. But a query's reply has no count, so every plain update would lose its own. |
 
 **Test.** `aParameterThatTheSqlLacksFailsAPreparedUpdate`, `aColumnThatTheSqlLacksMakesAPlainUpdateAQuery`, `JdbcDriverIT.aBatchWithoutParametersLacksItsSize` and `aBatchWithoutParametersLooksLikeAPlainUpdate` hold the proof.
+
+**Fix,** on 2027-01-10. [Our own driver](../../decisions/our-own-jdbc-driver.md) prevents it, and Arrow's is refused such statements. `OwnJdbcDriverIT.aBatchRunsEachOfItsEntriesOnce` and `SqlServerIT.arrowsBareDriverOnlyQueriesWithoutParameters` test that.

@@ -1,10 +1,8 @@
 import java.io.BufferedReader;
 import java.io.FileInputStream;
 import java.io.InputStreamReader;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.arrow.adbc.core.AdbcConnection;
 import org.apache.arrow.adbc.core.AdbcDatabase;
@@ -13,13 +11,9 @@ import org.apache.arrow.adbc.core.AdbcStatement;
 import org.apache.arrow.adbc.driver.flightsql.FlightSqlConnectionProperties;
 import org.apache.arrow.adbc.driver.flightsql.FlightSqlDriver;
 import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VarCharVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
 
-/** Uses a SQL server through ADBC. Its arguments are the server's URL, the authority's file, a credential, and queries. Without any query, it runs a statement for each line of its input: the SQL in Base64, and its parameters. */
+/** Uses a SQL server through ADBC. Its arguments are the server's URL, the authority's file, a credential, and queries. Without any query, it runs a statement for each line of its input: the SQL in Base64, and then the word "prepared" if it is to be. */
 public class AdbcSession {
     public static void main(String[] arguments) throws Exception {
         Map<String, Object> settings = new HashMap<>();
@@ -46,27 +40,11 @@ public class AdbcSession {
         System.exit(0);
     }
 
-    /** A parameter is a number, or a quote and text in Base64. */
     private static String update(AdbcConnection connection, String[] words) {
-        List<FieldVector> parameters = new ArrayList<>();
-        RootAllocator memory = new RootAllocator();
-        for (int at = 1; at < words.length; at++) {
-            if (words[at].startsWith("'")) {
-                VarCharVector text = new VarCharVector("$" + at, memory);
-                text.setSafe(0, Base64.getDecoder().decode(words[at].substring(1)));
-                parameters.add(text);
-            } else {
-                BigIntVector number = new BigIntVector("$" + at, memory);
-                number.setSafe(0, Long.parseLong(words[at]));
-                parameters.add(number);
-            }
-        }
-        parameters.forEach(parameter -> parameter.setValueCount(1));
         try (AdbcStatement statement = connection.createStatement()) {
             statement.setSqlQuery(new String(Base64.getDecoder().decode(words[0]), "UTF-8"));
-            statement.prepare();
-            if (!parameters.isEmpty()) {
-                statement.bind(new VectorSchemaRoot(parameters));
+            if (words.length > 1) {
+                statement.prepare();
             }
             return String.valueOf(statement.executeUpdate().getAffectedRows());
         } catch (Exception e) {

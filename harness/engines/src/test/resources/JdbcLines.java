@@ -4,32 +4,26 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.sql.Connection;
-import java.sql.Date;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Time;
-import java.sql.Timestamp;
-import java.sql.Types;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.ZoneId;
+import java.time.OffsetDateTime;
 import java.util.Base64;
 import java.util.StringJoiner;
 
 /**
- * A client of the SQL server that has only the stock JDBC driver. The tests start it from this source. Each line of its input has a
+ * A client of the SQL server that has only fedcat-jdbc.jar. The tests start it from this source. Each line of its input has a
  * version or "newest", a query, and each parameter's setter and value. It answers with a line of rows, or with an error. Queries and
  * values are in Base64.
  */
 public class JdbcLines {
     public static void main(String[] arguments) throws Exception {
-        // The tests bind only whole seconds with setTimestamp, midnights with setDate and a long to ?::bigint, and dates are read with getString.
-        String url = arguments[0] + "?useEncryption=false&fedcat-jvm-zone=" + ZoneId.systemDefault()
-                + "&fedcat-bound-timestamps=millis&fedcat-bound-dates=midnight&fedcat-bound-bigints=long"
-                + "&fedcat-read-times=unchecked";
+        String url = arguments[0] + "?useEncryption=false";
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String line = in.readLine(); line != null; line = in.readLine()) {
             String[] words = line.split(" ", -1);
@@ -54,9 +48,10 @@ public class JdbcLines {
             case "FLOAT" -> query.setFloat(at, Float.parseFloat(text));
             case "DOUBLE" -> query.setDouble(at, Double.parseDouble(text));
             case "DECIMAL" -> query.setBigDecimal(at, new BigDecimal(text));
-            case "DATE" -> query.setDate(at, Date.valueOf(LocalDate.parse(text)));
-            case "TIME" -> query.setTime(at, Time.valueOf(LocalTime.parse(text)));
-            case "TIMESTAMP" -> query.setTimestamp(at, Timestamp.valueOf(LocalDateTime.parse(text)));
+            case "DATE" -> query.setObject(at, LocalDate.parse(text));
+            case "TIME" -> query.setObject(at, LocalTime.parse(text));
+            case "TIMESTAMP" -> query.setObject(at, LocalDateTime.parse(text));
+            case "TIMESTAMPTZ" -> query.setObject(at, Instant.parse(text));
             case "BINARY" -> query.setBytes(at, Base64.getDecoder().decode(text));
             default -> query.setString(at, text);
         }
@@ -67,9 +62,7 @@ public class JdbcLines {
         while (result.next()) {
             StringJoiner row = new StringJoiner(",", "", ";");
             for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                // A java.sql.Date cannot hold a day that the JVM's calendar or zone has skipped.
-                boolean isDate = result.getMetaData().getColumnType(column) == Types.DATE;
-                Object value = isDate ? result.getString(column) : result.getObject(column);
+                Object value = result.getObject(column);
                 row.add(value == null ? "-" : encode(textOf(value).getBytes(UTF_8)));
             }
             rows.append(row);
@@ -78,6 +71,9 @@ public class JdbcLines {
     }
 
     private static String textOf(Object value) {
+        if (value instanceof OffsetDateTime time) {
+            return time.toInstant().toString();
+        }
         return value instanceof byte[] bytes ? encode(bytes) : value.toString();
     }
 

@@ -91,6 +91,8 @@ final class ForgedParameter {
         headers.put(
                 Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
                 "Bearer " + Files.readString(server.credentialFile()).strip());
+        // Otherwise the server takes a Java client for Arrow's JDBC driver, and refuses it any parameter.
+        headers.put(Metadata.Key.of("fedcat-driver", Metadata.ASCII_STRING_MARSHALLER), "1");
         return MetadataUtils.newAttachHeadersInterceptor(headers);
     }
 

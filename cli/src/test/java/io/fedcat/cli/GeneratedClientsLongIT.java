@@ -2,7 +2,6 @@ package io.fedcat.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.local.LocalCluster;
@@ -23,10 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +155,17 @@ class GeneratedClientsLongIT {
         assertThat(saved).isBetween(STATEMENTS / 2, STATEMENTS - 1);
     }
 
+    /** Given another text, it would run the prepared one again. */
+    @Test
+    void adbcCannotPrepareAStatementThatChangesRows() throws IOException {
+        run("sql", "DELETE FROM n.t").text();
+
+        assertThat(byAdbc("INSERT INTO n.t (id) VALUES (1)", " prepared"))
+                .startsWith(REFUSED)
+                .contains("do not call prepare()");
+        assertThat(run("sql --csv", ALL).text().lines().skip(1)).isEmpty();
+    }
+
     private Part statement(int number) {
         Part condition = CONDITIONS.get(number / 4 % CONDITIONS.size());
         String column = pick(List.copyOf(VALUES.keySet()));
@@ -217,7 +227,7 @@ class GeneratedClientsLongIT {
                 outcomeOf(run("sql --csv --server " + server.url() + " --", statement.same()));
             case SCRIPT -> outcomeOf(script("SELECT ';';" + statement.same() + pick(GAPS) + ";" + pick(GAPS)));
             case JDBC -> byJdbc(statement);
-            case ADBC -> byAdbc(statement);
+            case ADBC -> byAdbc(statement.same(), "");
         };
     }
 
@@ -248,13 +258,9 @@ class GeneratedClientsLongIT {
         }
     }
 
-    private static String byAdbc(Part statement) throws IOException {
-        Function<Object, String> encoded =
-                text -> Base64.getEncoder().encodeToString(text.toString().getBytes(UTF_8));
+    private static String byAdbc(String sql, String how) throws IOException {
         adbc.outputWriter(UTF_8)
-                .append(statement.parameters().stream()
-                        .map(value -> value instanceof Long ? " " + value : " '" + encoded.apply(value))
-                        .collect(joining("", encoded.apply(statement.sql()), "\n")))
+                .append(Base64.getEncoder().encodeToString(sql.getBytes(UTF_8)) + how + "\n")
                 .flush();
         return adbc.inputReader(UTF_8)
                 .lines()

@@ -45,8 +45,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Arrow's JDBC driver sends the same headers and bytes for some programs that mean different things, so no server can run both rightly. If one
- * of these fails with a newer driver, its known issue can be mended.
+ * Arrow's JDBC driver sends the same headers and bytes for some programs that mean different things, so no server can run both rightly. That is
+ * why the server refuses its parameters and its statements that change rows.
  */
 @Timeout(120)
 class JdbcDriverIT {

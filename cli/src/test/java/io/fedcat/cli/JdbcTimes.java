@@ -34,7 +34,6 @@ final class JdbcTimes {
         properties.setProperty("tlsRootCerts", arguments[1]);
         properties.setProperty("token", arguments[2]);
         properties.setProperty("fedcat-jvm-zone", ZoneId.systemDefault().getId());
-        properties.setProperty("fedcat-bound-timestamps", "millis");
         try (Connection jdbc = DriverManager.getConnection(arguments[0], properties)) {
             String find = "SELECT id FROM port.moves WHERE sent = ?";
             bind(jdbc, "bound instant", find, query -> query.setTimestamp(1, Timestamp.from(SENT)));

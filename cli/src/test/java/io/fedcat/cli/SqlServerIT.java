@@ -25,12 +25,11 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
-import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.Socket;
@@ -41,12 +40,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
-import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Timestamp;
 import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,8 +64,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code fedcat sql-server} over TLS, on a secured catalog, as Arrow's own JDBC driver and {@code fedcat sql} see it. */
+/** {@code fedcat sql-server} over TLS, on a secured catalog, as the JDBC drivers and {@code fedcat sql} see it. */
 @Timeout(180)
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
 class SqlServerIT {
@@ -229,7 +228,7 @@ class SqlServerIT {
         createWithFiles("dock.crates", "dock");
         createWithFiles("dock.astray", "secret");
         String secret = requireNonNull(cluster.addKey(read("ed", "dock")).get(Credentials.CREDENTIAL));
-        try (Connection jdbc = server.jdbc(Map.of("token", secret, "fedcat-autocommit", "always"));
+        try (Connection jdbc = server.jdbc(secret);
                 Statement plain = jdbc.createStatement();
                 PreparedStatement insert = jdbc.prepareStatement("INSERT INTO dock.crates (note, id) VALUES (?, ?)");
                 PreparedStatement update = jdbc.prepareStatement(
@@ -281,24 +280,28 @@ class SqlServerIT {
     }
 
     @Test
-    void anApplicationThatMayCountOnARollbackChangesNoRow() throws IOException, SQLException {
+    void arrowsBareDriverOnlyQueriesWithoutParameters() throws IOException, SQLException {
         createWithFiles("quay.crates", "quay");
         String secret = requireNonNull(cluster.addKey(read("flo", "quay")).get(Credentials.CREDENTIAL));
         client.submit(ChangeAccess.addGrants(new Grant("flo", Privilege.EDIT, new Scope("quay"))))
                 .join()
                 .orThrow();
         run("sql --local", "INSERT INTO quay.crates VALUES (1, 'a')").text();
-        try (Connection jdbc = server.jdbc(secret);
+        try (Connection jdbc = server.arrowJdbc(Map.of("token", secret, "fedcat-autocommit", "always"));
                 Statement plain = jdbc.createStatement()) {
             jdbc.setAutoCommit(false);
             assertThatThrownBy(() -> plain.executeUpdate("DELETE FROM quay.crates"))
-                    .hasMessageContaining("fedcat-autocommit=always");
+                    .hasMessageContaining("jdbc:fedcat://");
+            assertThatThrownBy(() -> plain.executeQuery("DELETE FROM quay.crates"))
+                    .hasMessageContaining("jdbc:fedcat://");
+            assertThatThrownBy(() -> bound(jdbc, "FROM quay.crates WHERE id = ?", 1))
+                    .hasStackTraceContaining("fedcat-jdbc.jar");
             assertThatThrownBy(() -> {
                         try (PreparedStatement update = jdbc.prepareStatement("UPDATE quay.crates SET note = 'b'")) {
                             update.executeUpdate();
                         }
                     })
-                    .hasStackTraceContaining("fedcat-autocommit=always");
+                    .hasStackTraceContaining("jdbc:fedcat://");
             jdbc.rollback();
             assertThat(rows(jdbc, "FROM quay.crates")).containsExactly("1,a");
         }
@@ -380,7 +383,7 @@ class SqlServerIT {
                         jdbc.prepareStatement("INSERT INTO changing.routes VALUES (1, 'Santos', 'Busan')");
                 PreparedStatement named =
                         jdbc.prepareStatement("INSERT INTO changing.routes (id, destination) VALUES (2, 'Busan')")) {
-            assertThat(all.executeBatch()).as("an empty batch").containsExactly(0);
+            assertThat(all.executeBatch()).as("an empty batch").isEmpty();
             run("schema drop-column changing.routes note").text();
             run("schema add-column changing.routes carrier string").text();
 
@@ -394,28 +397,21 @@ class SqlServerIT {
         }
     }
 
-    /** ADBC sends its headers only when it prepares. */
     @Test
-    void aStatementThatWasPreparedUnderAutocommitRunsWithoutThatHeader() throws Exception {
+    void aClientThatMayCountOnARollbackChangesNoRow() throws Exception {
         createWithFiles("changing.agreed", "changing");
-        Metadata consent = new Metadata();
-        consent.put(Metadata.Key.of("fedcat-autocommit", Metadata.ASCII_STRING_MARSHALLER), "always");
         ManagedChannel channel = ForgedParameter.connect(server);
         try {
-            String prepared = call(
-                    ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(consent)),
-                    "DoAction",
-                    field(1, "CreatePreparedStatement".getBytes(StandardCharsets.UTF_8)),
-                    "ActionCreatePreparedStatementRequest",
-                    "INSERT INTO changing.agreed (id) VALUES (4711)");
-            String handle = prepared.substring(prepared.indexOf("{\""), prepared.lastIndexOf('}') + 1);
-            byte[] isACommand = {8, 2};
-            call(channel, "GetFlightInfo", isACommand, "CommandPreparedStatementQuery", handle);
+            assertThatThrownBy(() -> call(
+                            channel,
+                            "DoAction",
+                            field(1, "CreatePreparedStatement".getBytes(StandardCharsets.UTF_8)),
+                            "ActionCreatePreparedStatementRequest",
+                            "INSERT INTO changing.agreed (id) VALUES (4711)"))
+                    .hasMessageContaining("fedcat-autocommit=always");
         } finally {
             channel.shutdownNow();
         }
-
-        assertThat(remote("--csv", "SELECT id FROM changing.agreed").text()).isEqualTo("id\n4711\n");
     }
 
     @Test
@@ -466,23 +462,6 @@ class SqlServerIT {
     }
 
     @Test
-    void aDayWithoutAMidnightIsNotBoundAsTheNext() throws SQLException {
-        String echo = "SELECT ?::date::varchar";
-        // This is also what the driver sends for the 28th in Rome, where summer time began at midnight.
-        Date sent = Date.valueOf("1967-05-29");
-        for (String zone : List.of("Europe/Rome", "unknown")) {
-            try (Connection jdbc =
-                    server.jdbc(Map.of("token", analyst, "fedcat-bound-dates", "midnight", "fedcat-jvm-zone", zone))) {
-                assertThatThrownBy(() -> bound(jdbc, echo, sent)).hasStackTraceContaining("had no midnight");
-            }
-        }
-        try (Connection jdbc = server.jdbc(
-                Map.of("token", analyst, "fedcat-bound-dates", "midnight", "fedcat-jvm-zone", "Europe/Berlin"))) {
-            assertThat(bound(jdbc, echo, sent)).containsExactly("1967-05-29");
-        }
-    }
-
-    @Test
     void jdbcsNumbersAreNotNarrowedToTheirPlaceholders() throws SQLException {
         String numbers = "SELECT n FROM (VALUES (1::int, 9007199254740993), (2, 9007199254740992)) AS t(n, key) WHERE ";
         try (Connection jdbc = server.jdbc(analyst)) {
@@ -492,34 +471,28 @@ class SqlServerIT {
             assertThat(bound(jdbc, numbers + "n = ?::bigint", 1.9)).containsExactly("2");
             assertThat(bound(jdbc, numbers + "key = ?::varchar::bigint", "9007199254740993"))
                     .containsExactly("1");
-            assertThatThrownBy(() -> bound(jdbc, numbers + "key = ?::bigint", new BigDecimal("18446744073709551617")))
-                    .hasStackTraceContaining("fedcat-bound-bigints=long");
-            assertThatThrownBy(() -> bound(jdbc, numbers + "key = ?", (1L << 53) + 1))
-                    .hasStackTraceContaining("?::bigint");
+            assertThat(bound(jdbc, numbers + "key = ?", new BigDecimal("18446744073709551617")))
+                    .isEmpty();
+            assertThat(bound(jdbc, numbers + "key = ?", (1L << 53) + 1)).containsExactly("1");
             assertThat(bound(jdbc, "SELECT round(1.26::double, ?) LIMIT ?", 1, 1L))
                     .containsExactly("1.3");
-        }
-        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-bound-bigints", "long"))) {
-            assertThat(bound(jdbc, numbers + "key = ?::bigint", (1L << 53) + 1)).containsExactly("1");
         }
     }
 
     @Test
-    void aHalfIsNotRoundedAsADoubleWhenItMayHaveBeenADecimal() throws SQLException {
+    void aHalfIsRoundedAsTheDecimalOrTheDoubleThatItIs() throws SQLException {
         try (Connection jdbc = server.jdbc(analyst)) {
-            for (String half : List.of("2.5", "-0.5", "3.4999999999999999999")) {
-                assertThatThrownBy(() -> bound(jdbc, "SELECT ?::int", new BigDecimal(half)))
-                        .hasStackTraceContaining("?::varchar::decimal");
-            }
-            assertThat(bound(jdbc, "SELECT ?::varchar::decimal(38, 9)::bigint", "2.5"))
+            assertThat(bound(jdbc, "SELECT ?::int", new BigDecimal("2.5"))).containsExactly("3");
+            assertThat(bound(jdbc, "SELECT ?::int", new BigDecimal("-0.5"))).containsExactly("-1");
+            assertThat(bound(jdbc, "SELECT ?::int", new BigDecimal("3.4999999999999999999")))
                     .containsExactly("3");
-            assertThat(bound(jdbc, "SELECT ?::double::bigint", 2.5)).containsExactly("2");
+            assertThat(bound(jdbc, "SELECT ?::int", 2.5)).containsExactly("2");
         }
     }
 
     @Test
     void jdbcReadsNestedDatesAndTimesAsSuchAndNotAsNumbers() throws SQLException {
-        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-jvm-zone", "UTC"))) {
+        try (Connection jdbc = server.arrowJdbc(Map.of("token", analyst, "fedcat-jvm-zone", "UTC"))) {
             assertThat(bound(jdbc, "SELECT [DATE '2026-01-02']")).containsExactly("[\"2026-01-02\"]");
             assertThat(bound(jdbc, "SELECT {sent: TIME '03:04:05'}")).containsExactly("{\"sent\":\"03:04:05\"}");
             assertThat(bound(jdbc, "SELECT MAP {DATE '2026-01-02': TIMESTAMPTZ '2026-01-02 03:04:05Z'}"))
@@ -536,67 +509,50 @@ class SqlServerIT {
                 "TIMESTAMP '1582-10-10 10:00:00'", "UTC",
                 "TIME '10:00:00.000456'", "UTC");
         for (Map.Entry<String, String> value : zones.entrySet()) {
-            try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-jvm-zone", value.getValue()))) {
+            try (Connection jdbc = server.arrowJdbc(Map.of("token", analyst, "fedcat-jvm-zone", value.getValue()))) {
                 assertThatThrownBy(() -> bound(jdbc, "SELECT " + value.getKey()))
                         .hasStackTraceContaining("Cast the column to varchar");
             }
         }
-        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-read-times", "unchecked"))) {
+        try (Connection jdbc = server.arrowJdbc(Map.of("token", analyst, "fedcat-read-times", "unchecked"))) {
             assertThat(bound(jdbc, "SELECT DATE '1582-10-10'")).containsExactly("1582-10-10");
         }
     }
 
-    @Test
-    void aTimestampThatJdbcMayHaveCutIsRefusedAndTextBindsItWhole() throws SQLException {
-        String sent = "2026-06-01 10:00:00.123456";
-        String find = "SELECT 1 WHERE TIMESTAMP '%s' = ?".formatted(sent);
-        try (Connection jdbc = server.jdbc(analyst)) {
-            assertThatThrownBy(() -> bound(jdbc, find, Timestamp.valueOf(sent)))
-                    .hasStackTraceContaining("?::varchar::timestamp,");
-            assertThat(bound(jdbc, find + "::varchar::timestamp", sent)).containsExactly("1");
-            assertThatThrownBy(() -> bound(jdbc, find, Timestamp.valueOf("2026-06-01 10:00:00.000456")))
-                    .hasStackTraceContaining("fedcat-bound-timestamps=millis");
-        }
-    }
+    @ParameterizedTest
+    @ValueSource(strings = {"Etc/UTC", "America/New_York"})
+    void theDriversJarAloneBindsAndReadsTimes(String zone) throws IOException {
+        String jar = "../engines/jdbc/target/fedcat-jdbc.jar" + File.pathSeparator + "target/test-classes";
 
-    @Test
-    void aDateThatJdbcMayHaveRoundedUpIsRefusedAndTextBindsIt() throws SQLException {
-        String echo = "SELECT ?::date::varchar";
-        try (Connection jdbc = server.jdbc(Map.of("token", analyst))) {
-            for (String noon : List.of("1960-06-01 12:00:00", "1969-12-31 12:00:00")) {
-                Date date = new Date(Timestamp.valueOf(noon).getTime());
-                assertThatThrownBy(() -> bound(jdbc, echo, date))
-                        .hasStackTraceContaining("fedcat-bound-dates=midnight");
-            }
-            assertThat(bound(jdbc, echo, Date.valueOf("1970-01-02"))).containsExactly("1970-01-02");
-            assertThat(bound(jdbc, "SELECT ?::varchar::date::varchar", "1960-06-01"))
-                    .containsExactly("1960-06-01");
-        }
-        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-bound-dates", "midnight"))) {
-            assertThat(bound(jdbc, echo, Date.valueOf("1960-06-01"))).containsExactly("1960-06-01");
-        }
-    }
-
-    @Test
-    void jdbcInUtcBindsAndReadsTimes() throws IOException {
-        assertThat(timesIn("Etc/UTC"))
+        assertThat(timesIn(zone, jar, server.jdbcUrl()))
                 .contains(
                         "bound instant: 7",
+                        "bound text: 7",
+                        "bound timestamp: 2026-06-01 12:00:00.5",
+                        "bound time: 12:00:00",
+                        "bound date: 2026-06-01",
                         "instant: 2027-01-01T00:00:07Z",
+                        "instant's text: 2027-01-01T00:00:07Z",
+                        "nested: [\"2026-06-01T10:00:00\"]",
                         "listed: " + Types.TIMESTAMP_WITH_TIMEZONE);
     }
 
     @Test
-    void jdbcInAnotherZoneGetsTheRightTimeOrAnError() throws IOException {
-        assertThat(timesIn("America/New_York"))
+    void arrowsDriverInUtcReadsTimes() throws IOException {
+        assertThat(timesIn("Etc/UTC", System.getProperty("java.class.path"), server.arrowJdbcUrl()))
+                .contains("instant: 2027-01-01T00:00:07Z", "listed: " + Types.TIMESTAMP_WITH_TIMEZONE);
+    }
+
+    @Test
+    void arrowsDriverInAnotherZoneGetsTheRightTimeOrAnError() throws IOException {
+        assertThat(timesIn("America/New_York", System.getProperty("java.class.path"), server.arrowJdbcUrl()))
                 .contains(
                         "instant's text: 2027-01-01T00:00:07Z",
                         "time's text: 10:00:00",
                         "nested: [\"2026-06-01T10:00:00\"]",
                         "listed: " + Types.VARCHAR)
                 .anyMatch(line -> line.startsWith("instant: refused"))
-                .anyMatch(
-                        line -> line.startsWith("bound instant: refused") && line.contains("?::varchar::timestamptz"));
+                .anyMatch(line -> line.startsWith("bound instant: refused") && line.contains("jdbc:fedcat://"));
     }
 
     @Test
@@ -764,7 +720,7 @@ class SqlServerIT {
     }
 
     /** What {@link JdbcTimes} prints, once the answers that are the same in every zone have been checked. */
-    private static List<String> timesIn(String zone) throws IOException {
+    private static List<String> timesIn(String zone, String classPath, String url) throws IOException {
         Process program = new ProcessBuilder(
                         Jvm.JAVA.toString(),
                         ArrowMemory.JVM_OPTION,
@@ -772,9 +728,9 @@ class SqlServerIT {
                         "-XX:TieredStopAtLevel=1",
                         "-Duser.timezone=" + zone,
                         "-cp",
-                        System.getProperty("java.class.path"),
+                        classPath,
                         JdbcTimes.class.getName(),
-                        server.jdbcUrl(),
+                        url,
                         server.authority().toString(),
                         Files.readString(server.credentialFile()).strip())
                 .redirectErrorStream(true)
@@ -783,13 +739,7 @@ class SqlServerIT {
         List<String> lines = new String(program.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
                 .lines()
                 .toList();
-        assertThat(lines)
-                .contains(
-                        "bound text: 7",
-                        "bound timestamp: 2026-06-01 12:00:00.5",
-                        "bound time: 12:00:00",
-                        "bound date: 2026-06-01",
-                        "date: 2026-06-01");
+        assertThat(lines).contains("date: 2026-06-01");
         return lines;
     }
 

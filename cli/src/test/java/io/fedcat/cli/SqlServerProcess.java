@@ -70,6 +70,10 @@ final class SqlServerProcess implements AutoCloseable {
     }
 
     String jdbcUrl() {
+        return "jdbc:fedcat://" + Port.HOST + ":" + port.number();
+    }
+
+    String arrowJdbcUrl() {
         return "jdbc:arrow-flight-sql://" + Port.HOST + ":" + port.number();
     }
 
@@ -86,14 +90,23 @@ final class SqlServerProcess implements AutoCloseable {
     }
 
     Connection jdbcForStatements() throws IOException, SQLException {
-        return jdbc(Map.of("token", Files.readString(credentialFile()).strip(), "fedcat-autocommit", "always"));
+        return jdbc(Files.readString(credentialFile()).strip());
     }
 
     Connection jdbc(Map<String, String> settings) throws SQLException {
+        return connect(jdbcUrl(), settings);
+    }
+
+    /** Through Arrow's bare driver. */
+    Connection arrowJdbc(Map<String, String> settings) throws SQLException {
+        return connect(arrowJdbcUrl(), settings);
+    }
+
+    private Connection connect(String url, Map<String, String> settings) throws SQLException {
         Properties properties = new Properties();
         properties.putAll(settings);
         properties.put("tlsRootCerts", authority().toString());
-        return DriverManager.getConnection(jdbcUrl(), properties);
+        return DriverManager.getConnection(url, properties);
     }
 
     /** See AdbcSession.java. */

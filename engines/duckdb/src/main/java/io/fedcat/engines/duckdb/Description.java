@@ -10,23 +10,15 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 
 /**
  * What a query would return, and what it must be given, as found without reading a row.
  *
  * @param parameterTypes DuckDB's name for the type of each {@code ?} or {@code $1}, in order
- * @param cast the numbers of the parameters that the query itself casts, in any place where it uses them
- * @param castToBigint the numbers of the parameters that the query itself casts to BIGINT, wherever it uses them
  * @param shape a hash that differs if a change of schema may have altered the columns or the parameters
  */
-public record Description(
-        List<ResultColumn> columns,
-        List<String> parameterTypes,
-        Set<Integer> cast,
-        Set<Integer> castToBigint,
-        String shape) {
+public record Description(List<ResultColumn> columns, List<String> parameterTypes, String shape) {
     /** A table's columns, as a query of all of them would return them. */
     public static List<ResultColumn> columnsOf(List<Column> columns) {
         return columns.stream()
@@ -34,7 +26,7 @@ public record Description(
                 .toList();
     }
 
-    static Description of(PreparedStatement statement, ParsedQuery query, List<Table> tables) throws SQLException {
+    static Description of(PreparedStatement statement, List<Table> tables) throws SQLException {
         ParameterMetaData parameters = statement.getParameterMetaData();
         List<String> types = new ArrayList<>();
         for (int parameter = 1; parameter <= parameters.getParameterCount(); parameter++) {
@@ -49,11 +41,6 @@ public record Description(
                         .toList()
                 : columns;
         UUID shape = UUID.nameUUIDFromBytes((decisive + " " + types).getBytes(StandardCharsets.UTF_8));
-        return new Description(
-                columns,
-                List.copyOf(types),
-                Placeholders.cast(query),
-                Placeholders.castToBigint(query),
-                shape.toString());
+        return new Description(columns, List.copyOf(types), shape.toString());
     }
 }

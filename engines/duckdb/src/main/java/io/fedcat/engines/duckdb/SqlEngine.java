@@ -139,7 +139,7 @@ public final class SqlEngine {
         List<Table> named = tables;
         return overNoRows(query, named, database -> {
             try {
-                return Description.of(database.prepare(query.text()), query, named);
+                return Description.of(database.prepare(query.text()), named);
             } catch (SQLException e) {
                 throw database.explain(e);
             }

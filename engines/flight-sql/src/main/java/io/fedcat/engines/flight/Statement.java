@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What a ticket or the handle of a prepared statement holds. The client keeps it, so the server remembers nothing between calls,
  * and any server of a catalog can take the next call. A forged one gains nothing: its SQL is checked like any other.
  *
- * @param target the columns that a prepared UPDATE, DELETE or INSERT fills; null for a query. It also shows that the client agreed to
- *     autocommit when it prepared the statement, since ADBC sends no headers when it runs one.
+ * @param target the columns that a prepared UPDATE, DELETE or INSERT fills; null for a query.
  * @param id makes the ticket of each run differ, since a run is cancelled by its ticket
  * @param template the SQL as it was prepared, with its placeholders
  * @param sql the SQL to run
@@ -44,8 +43,13 @@ public record Statement(
     /**
      * @param types the type that DuckDB inferred for each placeholder
      * @param shape the template's {@link Description#shape}, since its columns' names and types may depend on the values
+     * @param typedText whether fedcat's JDBC driver binds them. An earlier release, which would take a type for a part of the text,
+     *     refuses a handle that says so.
      */
-    public record Placeholders(List<String> types, String shape) {}
+    public record Placeholders(
+            List<String> types,
+            String shape,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean typedText) {}
 
     /** The header that asks for a retained version, and the key of a result's metadata that names the version that was read. */
     public static final String VERSION = "fedcat-version";
@@ -85,12 +89,20 @@ public record Statement(
         return new Statement(null, "", "", sql, null, null, false, false);
     }
 
-    public static Statement prepared(String sql, Description description, @Nullable String target) {
+    public static Statement prepared(String sql, Description description, @Nullable String target, boolean typedText) {
         List<String> types = description.parameterTypes();
         // With parameters, the columns are known only once the values are.
         return types.isEmpty()
                 ? new Statement(target, "", sql, sql, description.columns(), null, false, true)
-                : new Statement(target, "", sql, sql, null, new Placeholders(types, description.shape()), false, true);
+                : new Statement(
+                        target,
+                        "",
+                        sql,
+                        sql,
+                        null,
+                        new Placeholders(types, description.shape(), typedText),
+                        false,
+                        true);
     }
 
     /** @param filled the template with a constant for each placeholder */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.arrow.flight.sql.FlightSqlColumnMetadata;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -51,8 +52,30 @@ public final class ArrowTypes {
                 .map(column -> new Field(
                         column.getName(),
                         column.getFieldType(),
-                        asText(column.getChildren(), type -> isTime(type) || type instanceof ArrowType.Date)))
+                        asText(column.getChildren(), ArrowTypes::isDateOrTime)))
                 .toList());
+    }
+
+    /**
+     * For fedcat's JDBC driver, which parses dates and times itself. It sees a column only through Arrow's driver, which drops the name
+     * of the type and keeps that of the table.
+     */
+    public static Schema forOwnDriver(Schema schema) {
+        return new Schema(asText(schema.getFields(), ArrowTypes::isDateOrTime).stream()
+                .map(column -> new Field(
+                        column.getName(),
+                        new FieldType(true, column.getType(), null, metadataForOwnDriver(column)),
+                        column.getChildren()))
+                .toList());
+    }
+
+    private static Map<String, String> metadataForOwnDriver(Field column) {
+        FlightSqlColumnMetadata.Builder metadata = new FlightSqlColumnMetadata.Builder()
+                .tableName(column.getMetadata().getOrDefault(TYPE_NAME, ""));
+        if (column.getType() instanceof ArrowType.Decimal decimal) {
+            metadata.precision(decimal.getPrecision()).scale(decimal.getScale());
+        }
+        return metadata.build().getMetadataMap();
     }
 
     /** The reverse of {@link #schemaOf(List)}. */
@@ -65,6 +88,10 @@ public final class ArrowTypes {
 
     private static boolean isTime(ArrowType type) {
         return type instanceof ArrowType.Time || type instanceof ArrowType.Timestamp;
+    }
+
+    private static boolean isDateOrTime(ArrowType type) {
+        return isTime(type) || type instanceof ArrowType.Date;
     }
 
     private static List<Field> asText(List<Field> fields, Predicate<ArrowType> chosen) {

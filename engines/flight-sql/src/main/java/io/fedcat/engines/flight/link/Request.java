@@ -26,27 +26,14 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     public static final String USER_AGENT = "user-agent";
 
     /**
-     * The header in which a Java client names the default time zone of its JVM. With UTC there, JDBC gets times as such and not as
+     * The header in which a Java client names the default time zone of its JVM. With UTC there, Arrow's JDBC driver gets times as such and not as
      * text; there is no gain to measure. It is off because the driver shifts times in any other zone, and does not say which it is
      * in. Turn it on for a JVM that runs in UTC. See journal/bugs/queries/jdbc-read-another-instant-outside-utc.md.
      */
     public static final String JVM_ZONE = "fedcat-jvm-zone";
 
-    // With the value "millis", it lets JDBC's setTimestamp bind at all. It is off because the driver
-    // drops microseconds unseen. Turn it on if the application's timestamps have none, or if they do not matter.
-    // See journal/bugs/queries/jdbc-cut-a-bound-timestamp.md.
-    public static final String BOUND_TIMESTAMPS = "fedcat-bound-timestamps";
-
-    // With the value "midnight", it lets JDBC's setDate bind the days up to 1 January 1970. It is off because
-    // the driver sends the next day for such a Date that has a time of day. Turn it on if all come from Date.valueOf.
-    // See journal/bugs/queries/jdbc-bound-the-next-day.md.
-    public static final String BOUND_DATES = "fedcat-bound-dates";
-
-    // With the value "long", it lets JDBC's setLong bind numbers from 2^53 on to ?::bigint. It is off because the
-    // driver
-    // then cuts a bound 1.9 to 1, unseen. Turn it on if the application binds only a long there.
-    // See journal/bugs/queries/jdbc-cut-a-fraction-bound-to-a-bigint.md.
-    public static final String BOUND_BIGINTS = "fedcat-bound-bigints";
+    /** fedcat's own JDBC driver sends it. It binds each parameter as its type and text, and reads dates and times as text. */
+    public static final String DRIVER = "fedcat-driver";
 
     // With the value "unchecked", a Java client's prepared statements get every date and time. It is off because JDBC
     // turns
@@ -61,15 +48,8 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
      */
     public static final String AUTOCOMMIT = "fedcat-autocommit";
 
-    public static final List<String> PASSED_HEADERS = List.of(
-            USER_AGENT,
-            JVM_ZONE,
-            BOUND_TIMESTAMPS,
-            BOUND_DATES,
-            BOUND_BIGINTS,
-            READ_TIMES,
-            AUTOCOMMIT,
-            Statement.VERSION);
+    public static final List<String> PASSED_HEADERS =
+            List.of(USER_AGENT, JVM_ZONE, DRIVER, READ_TIMES, AUTOCOMMIT, Statement.VERSION);
 
     public Request with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);

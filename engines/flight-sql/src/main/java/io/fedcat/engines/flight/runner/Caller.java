@@ -50,10 +50,6 @@ record Caller(
                 requireNonNull(CallControl.KEY.get()));
     }
 
-    Caller autocommitting() {
-        return new Caller(catalog, credential, version, client, crowded, true, pass, control);
-    }
-
     @Override
     public String toString() {
         return "a caller";

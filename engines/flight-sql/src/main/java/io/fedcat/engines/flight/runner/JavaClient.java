@@ -1,39 +1,44 @@
 package io.fedcat.engines.flight.runner;
 
+import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.engines.flight.link.Request;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.apache.arrow.flight.CallHeaders;
+import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client's headers say about the harm that the JDBC driver may do to its values.
+ * What a client's headers say about the harm that Arrow's JDBC driver may do to its statements and values.
  *
- * @param mayBeJdbc JDBC has the user agent of any Java client of gRPC
+ * @param isOwnDriver whether it is fedcat's JDBC driver, which prevents that harm
+ * @param mayBeJdbc whether it may be Arrow's bare driver, which has the user agent of any Java client of gRPC
  * @param zone that of the client's JVM; null if it has not named one
- * @param bindsMillis whether the application has said that the timestamps it binds may be cut to milliseconds, as that driver does
- * @param bindsMidnights whether it has said that the dates it binds have no time of day, by which that driver may round them up
- * @param bindsLongs whether it has said that it binds only a {@code long} to {@code ?::bigint}, where that driver cuts a fraction off
  * @param readsAnyTime whether it has said that it reads dates and times without that driver's {@code java.sql} classes
  */
 record JavaClient(
-        boolean mayBeJdbc,
-        @Nullable ZoneId zone,
-        boolean bindsMillis,
-        boolean bindsMidnights,
-        boolean bindsLongs,
-        boolean readsAnyTime) {
+        boolean isOwnDriver, boolean mayBeJdbc, @Nullable ZoneId zone, boolean readsAnyTime) {
     static JavaClient of(CallHeaders headers) {
+        boolean isOwnDriver = headers.containsKey(Request.DRIVER);
         return new JavaClient(
-                String.valueOf(headers.get(Request.USER_AGENT)).contains("grpc-java"),
+                isOwnDriver,
+                !isOwnDriver && String.valueOf(headers.get(Request.USER_AGENT)).contains("grpc-java"),
                 zoneOf(headers.get(Request.JVM_ZONE)),
-                "millis".equalsIgnoreCase(headers.get(Request.BOUND_TIMESTAMPS)),
-                "midnight".equalsIgnoreCase(headers.get(Request.BOUND_DATES)),
-                "long".equalsIgnoreCase(headers.get(Request.BOUND_BIGINTS)),
                 "unchecked".equalsIgnoreCase(headers.get(Request.READ_TIMES)));
+    }
+
+    /** Call it before a prepared statement gets parameters or changes rows. */
+    void requireSoundDriver() {
+        if (mayBeJdbc) {
+            throw Statuses.of(
+                    CallStatus.INVALID_ARGUMENT,
+                    "Arrow's Java drivers change some parameters, and lose or repeat some statements, so they may prepare only"
+                            + " queries without parameters. Nothing was changed. For JDBC, use fedcat-jdbc.jar and"
+                            + " jdbc:fedcat://HOST:PORT. For ADBC, write the values into the SQL, and do not call prepare()");
+        }
     }
 
     /**
@@ -46,6 +51,9 @@ record JavaClient(
 
     /** The columns of a prepared statement as this client gets them. JDBC prepares every statement. */
     Schema preparedColumns(Schema columns) {
+        if (isOwnDriver) {
+            return ArrowTypes.forOwnDriver(columns);
+        }
         return mayBeJdbc ? ArrowTypes.withNestedTimesAsText(columns) : columns;
     }
 

@@ -16,7 +16,7 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the values of a result that the JDBC driver would turn into others. It reads them through the classes of {@code java.sql},
+ * Refuses the values of a result that Arrow's bare JDBC driver would turn into others. It reads them through the classes of {@code java.sql},
  * which lack some days, and have a time only to the millisecond.
  *
  * @param zone that of the client's JVM; null if it is not known
@@ -56,7 +56,7 @@ record JdbcValues(@Nullable ZoneId zone) {
         } else if (!isHeld(type, value)) {
             throw Statuses.of(
                     CallStatus.INVALID_ARGUMENT,
-                    ("the JDBC driver would read %s in '%s' as another value. Cast the column to varchar. Or, if this client is"
+                    ("Arrow's JDBC driver would read %s in '%s' as another value. Cast the column to varchar, or use fedcat-jdbc.jar. Or, if this client is"
                                     + " ADBC, or the value is a date that it reads with getString, send %s=unchecked")
                             .formatted(value, field.getName(), Request.READ_TIMES));
         }

@@ -116,8 +116,8 @@ final class Queries {
         if (!caller.autocommits()) {
             throw new QueryException(
                     ("expected the connection property or header %s=always for a statement that changes rows; found none. Nothing was changed."
-                                    + " Each statement is saved at once and cannot be rolled back, even if the driver accepts"
-                                    + " setAutoCommit(false) and rollback(). Set it if the application relies on neither")
+                                    + " Each statement is saved at once and cannot be rolled back, even if the driver lets"
+                                    + " autocommit be turned off. Set it if the application relies on no rollback")
                             .formatted(Request.AUTOCOMMIT));
         }
         return new Statements(

@@ -1,5 +1,7 @@
 package io.fedcat.engines.flight.runner;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class QueryProducer extends MetadataProducer {
     private static final int MAX_RUNS = 10_000;
 
+    /** What fedcat's JDBC driver is told of a statement that changes rows. By the lack of any column it knows an earlier release. */
+    private static final List<ResultColumn> CHANGE = List.of(new ResultColumn("rows", "CHANGE"));
+
     private final Queries queries;
     private final BufferAllocator memory;
 
@@ -76,15 +81,20 @@ final class QueryProducer extends MetadataProducer {
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
         String sql = request.getQuery();
+        JavaClient driver = Caller.of(call).client();
         Statements.Prepared change = Statements.isStatement(sql) ? prepare(Caller.of(call), sql, List.of()) : null;
         Description description = change == null ? describe(call, sql) : change.parameters();
-        Statement statement = Statement.prepared(sql, description, change == null ? null : change.target());
+        if (!description.parameterTypes().isEmpty()) {
+            driver.requireSoundDriver();
+        }
+        Statement statement =
+                Statement.prepared(sql, description, change == null ? null : change.target(), driver.isOwnDriver());
+        List<ResultColumn> columns = change != null && driver.isOwnDriver() ? CHANGE : description.columns();
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(
                                 statement.handleWith(Caller.of(call).pass()))
-                        .setDatasetSchema(bytesOf(preparedSchema(description.columns(), call)))
-                        .setParameterSchema(bytesOf(
-                                Parameters.announce(description, Caller.of(call).client())))
+                        .setDatasetSchema(bytesOf(preparedSchema(columns, call)))
+                        .setParameterSchema(bytesOf(Parameters.announce(description, driver)))
                         .build())
                 .toByteArray()));
         client.onCompleted();
@@ -100,11 +110,14 @@ final class QueryProducer extends MetadataProducer {
         return () -> {
             Statement prepared = Statement.of(query.getPreparedStatementHandle());
             Caller caller = Caller.of(call);
-            List<String> types = prepared.parameters() == null
-                    ? List.of()
-                    : prepared.parameters().types();
+            Statement.Placeholders placeholders =
+                    requireNonNullElse(prepared.parameters(), new Statement.Placeholders(List.of(), "", false));
             Statement bound = translating(() -> {
-                List<String> constants = Parameters.constantsIn(values, types, caller.client());
+                List<String> constants = Parameters.constantsIn(values, placeholders);
+                if (!constants.isEmpty()) {
+                    // An earlier release may have prepared it.
+                    caller.client().requireSoundDriver();
+                }
                 return Statements.isStatement(prepared.template())
                         ? prepared.boundTo(constants)
                         : prepared.bound(queries.withParameters(caller, prepared.template(), constants));
@@ -135,8 +148,7 @@ final class QueryProducer extends MetadataProducer {
             Statement.Placeholders placeholders = prepared.parameters();
             List<List<String>> runs = placeholders == null
                     ? List.of(List.of())
-                    : translating(() -> Parameters.rowsIn(
-                            values, placeholders.types(), Caller.of(call).client(), MAX_RUNS));
+                    : translating(() -> Parameters.rowsIn(values, placeholders, MAX_RUNS));
             List<String> names = placeholders == null || runs.isEmpty()
                     ? List.of()
                     : values.getSchema().getFields().stream()
@@ -166,8 +178,8 @@ final class QueryProducer extends MetadataProducer {
 
     private DoPutUpdateResult update(
             CallContext call, Statement prepared, List<List<String>> runs, List<String> names) {
-        Caller caller =
-                prepared.target() == null ? Caller.of(call) : Caller.of(call).autocommitting();
+        Caller caller = Caller.of(call);
+        caller.client().requireSoundDriver();
         Statement.Placeholders placeholders = prepared.parameters();
         if (placeholders != null) {
             if (runs.get(0).size() != placeholders.types().size()) {
@@ -213,18 +225,18 @@ final class QueryProducer extends MetadataProducer {
 
     /** Drivers know a statement from a query by its lack of columns. */
     private Statements.Prepared prepare(Caller caller, String sql, List<String> names) {
+        caller.client().requireSoundDriver();
         Statements.Prepared prepared = translating(() -> queries.prepare(caller, sql, names));
         Description found = prepared.parameters();
         return new Statements.Prepared(
-                new Description(List.of(), found.parameterTypes(), found.cast(), found.castToBigint(), found.shape()),
-                prepared.target());
+                new Description(List.of(), found.parameterTypes(), found.shape()), prepared.target());
     }
 
     @Override
     public FlightInfo getFlightInfoPreparedStatement(
             CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
         Statement statement = Statement.of(query.getPreparedStatementHandle());
-        // JDBC 18 runs every PreparedStatement as a query, unless it is a batch.
+        // Some drivers run every prepared statement as a query.
         if (Statements.isStatement(statement.template())) {
             update(call, statement, List.of(statement.constants()), List.of());
             return new FlightInfo(new Schema(List.of()), descriptor, List.of(), -1, -1);

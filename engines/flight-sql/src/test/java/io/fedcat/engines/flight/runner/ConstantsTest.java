@@ -109,8 +109,7 @@ class ConstantsTest {
                 Statement statement = duckdb.createStatement()) {
             vector.setSafe(0, text.getBytes(UTF_8));
             vector.setValueCount(1);
-            String query = "/* it's */ SELECT "
-                    + Constants.of(vector, "VARCHAR", new JavaClient(false, null, false, false, false, false));
+            String query = "/* it's */ SELECT " + Constants.of(vector, "VARCHAR", false);
             try (ResultSet result = statement.executeQuery(query)) {
                 assertThat(result.next()).isTrue();
                 assertThat(result.getString(1)).isEqualTo(text);
@@ -145,7 +144,7 @@ class ConstantsTest {
                 Statement statement = duckdb.createStatement()) {
             fill.accept(vector);
             vector.setValueCount(1);
-            String constant = Constants.of(vector, "INVALID", new JavaClient(false, null, false, false, false, false));
+            String constant = Constants.of(vector, "INVALID", false);
             try (ResultSet result =
                     statement.executeQuery("SELECT typeof(%1$s), (%1$s)::varchar".formatted(constant))) {
                 assertThat(result.next()).isTrue();

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSettings host) {
     /** A release does not have the libraries with which the test plays an Iceberg table's owner and a JDBC client. */
     private static final Pattern NOT_RELEASED = Pattern.compile(
-            "(hadoop|parquet(?!-format-structures)|iceberg-parquet|flight-sql-jdbc-driver)-.*|.*(?<!\\.jar)");
+            "(hadoop|parquet(?!-format-structures)|iceberg-parquet|flight-sql-jdbc-driver|fedcat-engines-jdbc)-.*|.*(?<!\\.jar)");
 
     record Running(Process process, Path output) {}
 

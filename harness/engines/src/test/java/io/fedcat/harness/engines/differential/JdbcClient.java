@@ -11,23 +11,17 @@ import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.schema.ScalarType;
 import java.io.BufferedReader;
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The SQL server, through the stock JDBC driver in a process outside UTC. Every constant of a query is a bound parameter. */
+/** The SQL server, through fedcat-jdbc.jar in a process outside UTC. Every constant of a query is a bound parameter. */
 final class JdbcClient implements Engine {
     /** A placeholder that still has its setter and its value. */
     private static final Pattern PARAMETER = Pattern.compile("\\?\\{(\\w+ [\\w+/=]*)}");
@@ -37,10 +31,6 @@ final class JdbcClient implements Engine {
     private final BufferedReader answers;
 
     JdbcClient(LocalCluster catalog, String server, HostSettings host, Path log) throws IOException {
-        String driver = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-                .filter(jar -> jar.contains("flight-sql-jdbc-driver"))
-                .findAny()
-                .orElseThrow();
         process = host.applyTo(new ProcessBuilder(
                                 Jvm.JAVA.toString(),
                                 "-Xmx256m",
@@ -48,9 +38,9 @@ final class JdbcClient implements Engine {
                                 "-XX:+UseSerialGC",
                                 "--add-opens=java.base/java.nio=ALL-UNNAMED",
                                 "-cp",
-                                driver,
+                                "../../engines/jdbc/target/fedcat-jdbc.jar",
                                 "src/test/resources/JdbcLines.java",
-                                "jdbc:arrow-flight-sql://" + server)
+                                "jdbc:fedcat://" + server)
                         .redirectError(log.toFile()))
                 .start();
         catalog.own(process.toHandle());
@@ -58,29 +48,9 @@ final class JdbcClient implements Engine {
         answers = process.inputReader(UTF_8);
     }
 
-    /** Binds a value as {@code docs/sql-server.md} says to. */
+    /** Every value is bound in its own class, and with no cast. */
     static String placeholder(Object value, ScalarType type) {
-        String typed = "?{%s %s}".formatted(type.kind().name(), encode(SqlValues.text(value)));
-        String text = "?{STRING %s}::varchar::%s".formatted(encode(SqlValues.text(value)), type);
-        return switch (type.kind()) {
-            case LONG -> typed + "::bigint";
-            case DECIMAL -> typed + "::" + type;
-            case DATE -> isPlainInEveryZone((LocalDate) value) ? typed : text;
-            case TIME -> ((LocalTime) value).get(ChronoField.NANO_OF_SECOND) == 0 ? typed : text;
-            case TIMESTAMP ->
-                ((LocalDateTime) value).get(ChronoField.NANO_OF_SECOND) == 0
-                                && isPlainInEveryZone(((LocalDateTime) value).toLocalDate())
-                        ? typed
-                        : text;
-            case TIMESTAMPTZ, NESTED -> text;
-            case BOOLEAN, INT, FLOAT, DOUBLE, STRING, UUID, BINARY -> typed;
-        };
-    }
-
-    /** JDBC's own classes cannot hold a day or an hour that the client's calendar or zone has skipped. */
-    private static boolean isPlainInEveryZone(LocalDate day) {
-        return !List.of("1582-10-10", "1883-11-18", "2011-12-30", "2027-03-14", "2027-10-03")
-                .contains(day.toString());
+        return "?{%s %s}".formatted(type.kind().name(), encode(SqlValues.text(value)));
     }
 
     @Override

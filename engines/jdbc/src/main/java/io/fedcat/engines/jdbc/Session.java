@@ -1,0 +1,136 @@
+package io.fedcat.engines.jdbc;
+
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Connection}. It has no transactions, and says so. */
+final class Session {
+    private static final Facade<Connection> FACADE = new Facade<>(Connection.class, Session.class);
+
+    final Connection facade;
+    final Connection arrow;
+    final Set<Runs> open = ConcurrentHashMap.newKeySet();
+    private final Set<ResultSet> listings = ConcurrentHashMap.newKeySet();
+    private final String url;
+
+    Session(Connection arrow, String url) {
+        this.arrow = arrow;
+        this.url = url;
+        this.facade = FACADE.over(this, this::answer);
+    }
+
+    public Statement createStatement() throws SQLException {
+        requireOpen();
+        return opened(new TextRuns(this)).facade();
+    }
+
+    public Statement createStatement(int type, int concurrency) throws SQLException {
+        requireForwardOnly(type, concurrency);
+        return createStatement();
+    }
+
+    public Statement createStatement(int type, int concurrency, int holdability) throws SQLException {
+        return createStatement(type, concurrency);
+    }
+
+    public PreparedStatement prepareStatement(String sql) throws SQLException {
+        requireOpen();
+        return opened(new PreparedRuns(this, new Prepared(arrow, sql))).facade();
+    }
+
+    public PreparedStatement prepareStatement(String sql, int generatedKeys) throws SQLException {
+        if (generatedKeys != Statement.NO_GENERATED_KEYS) {
+            throw Facade.unsupported("generated keys");
+        }
+        return prepareStatement(sql);
+    }
+
+    public PreparedStatement prepareStatement(String sql, int type, int concurrency) throws SQLException {
+        requireForwardOnly(type, concurrency);
+        return prepareStatement(sql);
+    }
+
+    public PreparedStatement prepareStatement(String sql, int type, int concurrency, int holdability)
+            throws SQLException {
+        return prepareStatement(sql, type, concurrency);
+    }
+
+    public boolean getAutoCommit() {
+        return true;
+    }
+
+    public void setAutoCommit(boolean on) throws SQLException {
+        if (!on) {
+            throw noTransactions();
+        }
+    }
+
+    public DatabaseMetaData getMetaData() throws SQLException {
+        return new Metadata(this, url).over(arrow.getMetaData());
+    }
+
+    public void close() throws SQLException {
+        try (arrow) {
+            for (Runs statement : List.copyOf(open)) {
+                statement.close();
+            }
+            for (ResultSet listing : listings) {
+                listing.close();
+            }
+            listings.clear();
+        }
+    }
+
+    /** Arrow's driver fails to close a connection that has an open listing. */
+    void closeLater(ResultSet listing) throws SQLException {
+        for (ResultSet earlier : listings) {
+            if (earlier.isClosed()) {
+                listings.remove(earlier);
+            }
+        }
+        listings.add(listing);
+    }
+
+    private @Nullable Object answer(Method method, @Nullable Object[] arguments)
+            throws ReflectiveOperationException, SQLException {
+        return switch (method.getName()) {
+            case "commit", "rollback", "setSavepoint", "releaseSavepoint" -> throw noTransactions();
+            case "prepareStatement" -> throw Facade.unsupported("generated keys");
+            case "prepareCall" -> throw Facade.unsupported("procedures");
+            default -> method.invoke(arrow, arguments);
+        };
+    }
+
+    private <T extends Runs> T opened(T statement) {
+        open.add(statement);
+        return statement;
+    }
+
+    private void requireOpen() throws SQLException {
+        if (arrow.isClosed()) {
+            throw new SQLException("expected an open connection; found it closed", "08003");
+        }
+    }
+
+    private static void requireForwardOnly(int type, int concurrency) throws SQLException {
+        if (type != ResultSet.TYPE_FORWARD_ONLY || concurrency != ResultSet.CONCUR_READ_ONLY) {
+            throw Facade.unsupported("results that scroll or can be updated");
+        }
+    }
+
+    private static SQLException noTransactions() {
+        return new SQLFeatureNotSupportedException(
+                "fedcat has no transactions: each statement is saved at once, and cannot be rolled back. Leave autocommit on",
+                "0A000");
+    }
+}
