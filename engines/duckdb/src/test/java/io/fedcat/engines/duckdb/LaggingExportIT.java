@@ -34,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -235,6 +236,19 @@ class LaggingExportIT {
         }
 
         assertThat(exporter.export(table.cut().table()).properties()).doesNotContainKey("split-lookback");
+    }
+
+    /** It would cut the fraction off a filter's constant, and so find the row of the whole second. */
+    @Test
+    void flinkIsRefusedAnyTableWithATime() {
+        TestTable seconds = CATALOG.create("lagging.seconds", "opens time");
+        seconds.put(LOG, 0, 10, id -> Map.of("opens", LocalTime.NOON));
+        TestTable empty = CATALOG.create("lagging.hours", "hours list<time>");
+
+        assertThat(exporter.export(seconds.cut().table()).properties().get("split-lookback"))
+                .contains("'opens' is a time");
+        assertThat(exporter.export(empty.cut().table()).properties().get("split-lookback"))
+                .contains("'hours.element' is a time");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisreadValues;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.BinaryType;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.JsonUtil;
@@ -72,7 +74,7 @@ final class ExportedMetadata {
             SnapshotContents contents, Dialect dialect, List<ExportedManifest> manifests, String list, String file) {
         Table table = contents.table();
         SnapshotContents.Base base = contents.base();
-        Map<String, String> properties = properties(table, dialect, contents.misread(), base.misfits());
+        Map<String, String> properties = properties(table, base.schema(), dialect, contents.misread(), base.misfits());
         faultsOf(contents)
                 .filter(fault -> dialect.isPython() && !dialect.allowed().contains(fault))
                 .findFirst()
@@ -119,7 +121,7 @@ final class ExportedMetadata {
     }
 
     private static Map<String, String> properties(
-            Table table, Dialect dialect, List<Misread> misread, List<MisfitFile> misfits) {
+            Table table, Schema schema, Dialect dialect, List<Misread> misread, List<MisfitFile> misfits) {
         Map<String, String> properties = new HashMap<>(
                 Map.of(NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"));
         if (dialect.readsOnlyPlainVectors()) {
@@ -131,12 +133,14 @@ final class ExportedMetadata {
         }
         misread.stream()
                 .filter(each -> each.field().type().kind() != ColumnType.Kind.NESTED)
+                .map(Misread::describe)
                 .findFirst()
-                .ifPresent(scalar -> properties.put(
+                .or(() -> aTimeIn(schema))
+                .ifPresent(reason -> properties.put(
                         FLINK_OPTION,
                         ("(fedcat refuses Flink, because %s. For a query that does not depend on such values, add the hint"
                                         + " OPTIONS('split-lookback'='10'). See docs/iceberg-rest.md)")
-                                .formatted(scalar.describe())));
+                                .formatted(reason)));
         misread.stream()
                 .map(Misread::field)
                 .filter(field -> field.type().kind() == ColumnType.Kind.FLOAT)
@@ -148,6 +152,15 @@ final class ExportedMetadata {
                                         + " iceberg.rest-catalog.http-headers=%s:allow. See docs/iceberg-rest.md)")
                                 .formatted(field.name(), SnapshotExporter.NEGATIVE_ZERO_HEADER)));
         return properties;
+    }
+
+    /** Whatever the values are, since the front never sees the constant of a filter. */
+    private static Optional<String> aTimeIn(Schema schema) {
+        return TypeUtil.indexById(schema.asStruct()).values().stream()
+                .filter(field -> field.type().typeId() == TypeID.TIME)
+                .min(Comparator.comparingInt(NestedField::fieldId))
+                .map(field -> "'%s' is a time, which Flink cuts to milliseconds, and to seconds in a filter"
+                        .formatted(schema.findColumnName(field.fieldId())));
     }
 
     private static Stream<PyIcebergFault> faultsOf(SnapshotContents contents) {
