@@ -1,6 +1,6 @@
 # Flink orders strings in two ways
 
-Date: 2027-01-07. Area: queries. Status: open. Ids: N194, engines/17.
+Date: 2027-01-07. Area: queries. Status: a limit. Ids: N194, engines/17.
 
 N194. Found by an independent test of the clients. The fault is Flink's, and fedcat is unchanged.
 

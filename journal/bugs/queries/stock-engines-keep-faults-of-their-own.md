@@ -23,6 +23,6 @@ Found by independent tests of the engines.
   It is avoided if Polars hands the scan to PyIceberg, which by its source a listed file that is not Parquet would make it do. But all of Polars' queries of that table would then meet PyIceberg's faults and refusals.
 - **The empty result** is made from the schema alone, by `schema_to_pyarrow(...).empty_table()`. Only another type for the field would avoid it.
 
-**Test.** The scripts of those ids in `harness/known-issues`.
+**Test.** The scripts of those ids in `harness/known-issues`. `NOT IN` and [Spark's cache](../../decisions/a-spark-that-caches.md) now stand under [the limits](../../../docs/known-issues.md#faults-of-other-projects), and 9929a886 has their scripts.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A writer of the cache forges a stock engine's answer
 
-Date: 2027-01-09. Area: security. Status: open. Ids: engines/74, K24.
+Date: 2027-01-09. Area: security. Status: a limit. Ids: engines/74, K24.
 
 **Found** as what the fix of core/70 left.
 
@@ -20,4 +20,4 @@ Whoever holds a front's right to write can thus forge that front's answers, in w
 | Another directory for all fronts | Only fronts are given `cache/` alone, so that renames the right |
 | A directory and a credential for each front | This does keep fronts apart. But each would need its own copy of all logs and row stores, since workers write to `cache/`. Reading new rows from their stores [made callers wait three times as long](../../decisions/fewer-round-trips-in-the-front.md) |
 
-**Test.** `harness/known-issues/run engines/74` forges in both ways.
+**Test.** At 9929a886, `harness/known-issues/run engines/74` forges in both ways.

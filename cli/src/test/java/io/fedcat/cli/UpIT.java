@@ -110,6 +110,7 @@ class UpIT {
             assertThat(restored.get("services").findValues("pid")).hasSize(2);
             assertThat(Run.of("up --json --dir", second).json().get("services").findValues("pid"))
                     .hasSize(3);
+            assertThat(Run.of("up --dir", second).text()).contains("cache-enabled=false");
         } finally {
             Run.of("cluster down --dir", second).text();
         }

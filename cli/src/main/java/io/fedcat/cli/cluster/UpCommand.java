@@ -1,5 +1,6 @@
 package io.fedcat.cli.cluster;
 
+import io.fedcat.cli.query.IcebergRestCommand;
 import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.table.FormerStoreDirectories;
@@ -72,8 +73,14 @@ public final class UpCommand extends CatalogCommand implements Runnable {
                         .formatted(LocationsFile.of(cluster));
         print(
                 report,
-                "%s\n\n%sThe console is at %s. To use it all from a shell, run '. %s', which sets:\n\n%s"
-                        .formatted(report.text(), locations, cluster.node(0).url(), file, exports));
+                "%s\n\n%s\n%sThe console is at %s. To use it all from a shell, run '. %s', which sets:\n\n%s"
+                        .formatted(
+                                report.text(),
+                                IcebergRestCommand.SPARK_SETTING,
+                                locations,
+                                cluster.node(0).url(),
+                                file,
+                                exports));
     }
 
     private static Path save(Path file, String exports) {

@@ -23,9 +23,14 @@ import picocli.CommandLine.Option;
         name = "iceberg-rest",
         description = {
             "Serve the tables as a read-only Iceberg REST catalog, until stopped.",
+            IcebergRestCommand.SPARK_SETTING,
             "Each loadTable returns a fresh cut, with the rows of the log and the row store, as an ordinary snapshot."
         })
 public final class IcebergRestCommand extends CatalogCommand implements Callable<Integer> {
+    /** No front can tell a Spark that lacks it: see journal/decisions/a-spark-that-caches.md. */
+    public static final String SPARK_SETTING =
+            "Give Spark's Iceberg catalog spark.sql.catalog.NAME.cache-enabled=false, or it goes on answering from its first cut.";
+
     @Option(names = "--host", paramLabel = "ADDRESS", description = "Where to listen. Default: 127.0.0.1.")
     String host = "127.0.0.1";
 
