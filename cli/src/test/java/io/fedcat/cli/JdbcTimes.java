@@ -49,6 +49,7 @@ final class JdbcTimes {
             read(jdbc, "time's text", "SELECT TIME '10:00'", row -> row.getString(1));
             read(jdbc, "nested", "SELECT [TIMESTAMP '2026-06-01 10:00']", row -> row.getString(1));
             read(jdbc, "date", "SELECT DATE '2026-06-01'", row -> row.getDate(1));
+            read(jdbc, "error", "SELECT error('no time')", row -> row.getString(1));
             try (ResultSet column = jdbc.getMetaData().getColumns(null, "port", "moves", "sent")) {
                 System.out.println("listed: " + (column.next() ? column.getInt("DATA_TYPE") : "nothing"));
             }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.net.Port;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.Date;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -441,6 +443,14 @@ class OwnJdbcDriverIT {
 
             statement.setQueryTimeout(1);
             assertThatThrownBy(() -> count(statement.executeQuery(endless))).isInstanceOf(SQLTimeoutException.class);
+        }
+    }
+
+    @Test
+    void aServerThatIsNotThereIsSaidToBe() throws IOException, SQLException {
+        try (Port closed = Port.reserveAny();
+                Connection none = DriverManager.getConnection("jdbc:fedcat://" + Port.HOST + ":" + closed.number())) {
+            assertThatThrownBy(() -> none.prepareStatement("SELECT 1")).hasMessageContaining("could not reach");
         }
     }
 

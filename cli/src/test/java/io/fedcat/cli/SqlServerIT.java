@@ -739,7 +739,9 @@ class SqlServerIT {
         List<String> lines = new String(program.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
                 .lines()
                 .toList();
-        assertThat(lines).contains("date: 2026-06-01");
+        assertThat(lines)
+                .contains("date: 2026-06-01")
+                .anyMatch(line -> line.startsWith("error: refused") && line.contains("Error: no time"));
         return lines;
     }
 

@@ -13,6 +13,7 @@ import java.sql.Wrapper;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.flight.FlightStatusCode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,13 @@ final class Facade<T> {
                 return timeout;
             }
             if (cause instanceof FlightRuntimeException call) {
-                return new SQLException(call.getMessage(), call);
+                return call.status().code() == FlightStatusCode.UNAVAILABLE && call.getCause() != null
+                        ? new SQLException(
+                                "could not reach the SQL server, or lost it: %.300s. For a server without TLS, add ?useEncryption=false"
+                                        .formatted(call.getCause()),
+                                "08006",
+                                call)
+                        : new SQLException(call.getMessage(), call);
             }
         }
         return failure instanceof SQLException checked ? checked : new SQLException(failure.getMessage(), failure);

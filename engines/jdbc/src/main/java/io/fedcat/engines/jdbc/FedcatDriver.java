@@ -45,7 +45,7 @@ public final class FedcatDriver implements Driver {
         String arrowUrl = "jdbc:arrow-flight-sql://" + url.substring(PREFIX.length());
         try {
             return new Session(new ArrowFlightJdbcDriver().connect(arrowUrl, all), url).facade;
-        } catch (RuntimeException e) {
+        } catch (SQLException | RuntimeException e) {
             throw Facade.explained(e);
         }
     }
