@@ -93,7 +93,7 @@ final class Session {
 
     /** Arrow's driver fails to close a connection that has an open listing. */
     void closeLater(ResultSet listing) throws SQLException {
-        for (ResultSet earlier : listings) {
+        for (ResultSet earlier : List.copyOf(listings)) {
             if (earlier.isClosed()) {
                 listings.remove(earlier);
             }
