@@ -68,14 +68,18 @@ class OwnJdbcDriverIT {
     private static final TimeZone USUAL_ZONE = TimeZone.getDefault();
 
     /** @param extremes are taken before any random value */
-    private record Column(String type, Function<Random, Object> random, Object... extremes) {
+    private record Column(String type, Function<Random, Object> random, List<Object> extremes) {
+        Column(String type, Function<Random, Object> random, Object... extremes) {
+            this(type, random, List.of(extremes));
+        }
+
         String name() {
             return "c_" + type.replaceAll("\\W", "");
         }
 
         @Nullable
         Object value(int row, Random chance) {
-            return row < extremes.length ? extremes[row] : chance.nextInt(4) == 0 ? null : random.apply(chance);
+            return row < extremes.size() ? extremes.get(row) : chance.nextInt(4) == 0 ? null : random.apply(chance);
         }
     }
 
