@@ -19,8 +19,8 @@ That [refusal by value](../../runs/refusals-by-value.md) was built, and failed t
 The script shows the fault on a table that Flink wrote itself.
 
 **Fix of the rest,** on 2027-01-10. Flink is refused every table with a `time`, at any depth, by its schema. A sound query takes the hint, which is better than a wrong answer by default.
-The front no longer reads a file to find a fraction. Writers still note one, since a front of an earlier release believes the mark `all`.
+The search for a fraction now only makes the message exact, and could go. Writers must go on noting one, since a front of an earlier release believes the mark `all`.
 
 **Test.** `LaggingExportIT.flinkIsRefusedAnyTableWithATime`.
 
-**Cost.** Tables with a time need the hint in Flink. A new front reads the footers of a table's unmarked files, if it has a list of structs.
+**Cost.** Tables with a time need the hint in Flink. A new front reads the footers of a table's unmarked files, if it has a time or a list of structs.

@@ -2,7 +2,6 @@ package io.fedcat.stores.iceberg;
 
 import static java.util.stream.Collectors.toConcurrentMap;
 
-import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisreadRows;
@@ -24,9 +23,9 @@ final class MisreadValueFinder {
      * @param io which opens the file
      */
     record Misread(FileField field, Found found, FileIO io) {
-        /** For a scalar, which is a float or a double. */
         String describe() {
-            return "'%s' has -0.0, which Iceberg's filters take to be less than 0".formatted(field.name());
+            return "'%s' %s %s"
+                    .formatted(field.name(), isCertain() ? "has" : "may have", MisreadValues.describe(field));
         }
 
         boolean isCertain() {
@@ -52,10 +51,7 @@ final class MisreadValueFinder {
 
     /** @param groups lists of files, such as manifests, each under a name that no other list will ever have */
     List<Misread> in(FileIO io, Map<String, Supplier<List<String>>> groups, List<FileField> columns) {
-        // A time stops Flink by its type alone, so no file is read for one.
-        List<FileField> fields = MisreadValues.suspectsAmong(columns).stream()
-                .filter(field -> field.type().kind() != Kind.TIME)
-                .toList();
+        List<FileField> fields = MisreadValues.suspectsAmong(columns);
         List<Integer> ids = fields.stream().map(FileField::id).toList();
         if (!ids.equals(judgedFields)) {
             judgedFields = ids;

@@ -70,6 +70,13 @@ public final class MisreadValues {
         return (areAllFloating(suspects) ? "" : "." + ALL_KINDS) + NONE_IN_NAME;
     }
 
+    /** Names a scalar's value, for people. */
+    public static String describe(FileField field) {
+        return isFloating(field)
+                ? "-0.0, which Iceberg's filters take to be less than 0"
+                : "a time with a fraction of a second, which Flink cuts off";
+    }
+
     /** @param fields {@linkplain #suspectsAmong suspects} */
     public static List<Found> in(FileIO io, String location, List<FileField> fields) {
         if (isRuledOutBy(location, fields)) {
