@@ -19,7 +19,7 @@ info:
     `/v1/node`. A request without the header is taken by whichever catalog listens at that address.
 
     A client names the newest format level that it supports in `Fedcat-Level`, and without that header counts as level 11. What
-    it would misread is refused with 404 `unknown_route`. A `level` that a reply leaves out is 11. See `upgrading.md`.
+    it would misread is refused with 404 `unknown_route`, and so is every request that names a level below 17. A `level` that a reply leaves out is 11. See `upgrading.md`.
 
     A request with `Fedcat-Catalog` may also carry `Fedcat-Nodes`, with any value. Its reply then lists the nodes' URLs.
 
@@ -1070,6 +1070,13 @@ components:
         leave: {$ref: "#/components/schemas/TimeSpan", description: How long a row stays before it may move.}
         every: {$ref: "#/components/schemas/TimeSpan", description: How often each lane is handed off.}
     TimeSpan: {type: string, pattern: "^[0-9]{1,13}(ms|s|m|h|d)$", examples: [30s]}
+    SourcePosition:
+      description: A place in the database that Debezium reads. It needs format level 18.
+      type: object
+      required: [position]
+      properties:
+        path: {type: string, description: "Such as `source.lsn`. A request may leave it out: it is then the field of the table's order if that lies in `source`, and otherwise `source.ts_ms`."}
+        position: {$ref: "#/components/schemas/Number"}
     Field:
       type: object
       required: [column, name, since, exposed]
@@ -1085,6 +1092,7 @@ components:
           properties:
             since: {$ref: "#/components/schemas/SchemaId"}
             exposed: {type: boolean}
+        start: {$ref: "#/components/schemas/SourcePosition", description: "Only in a log of Debezium's. A change from before this place reads as null in the column."}
         float_below:
           description: |
             Only in a log, for a column that was widened from float to double: each lane's `end` at that moment. A number
@@ -1349,6 +1357,8 @@ components:
             Its key in a log is then `<column>__v<schema id>_<salt in hex>`, which nobody can foresee, and producers must take it
             from a cut. In return cuts need no mark for it.
         salt: {$ref: "#/components/schemas/Number", description: "Of a unique field, for a sender that must know the key without reading a cut. If left out, it is derived from the request's id."}
+        field: {$ref: "#/components/schemas/Text", description: "Its key in the logs, which no other column may have had. An inherited table that has dropped or remapped a column needs this or `since`. It needs format level 18."}
+        since: {$ref: "#/components/schemas/SourcePosition", description: "Required if another column has had its field in a log of Debezium's. Earlier changes read as null in it."}
     Rename:
       description: Changes the name that queries use. No mapping changes.
       type: object
@@ -1380,6 +1390,7 @@ components:
         column: {$ref: "#/components/schemas/Identifier"}
         source: {$ref: "#/components/schemas/Identifier"}
         field: {$ref: "#/components/schemas/Text"}
+        since: {$ref: "#/components/schemas/SourcePosition", description: "As for an added column. If left out, a field that keeps its path keeps its position."}
     CreateTable:
       description: Its columns get the ids 1, 2, 3 and so on.
       type: object
@@ -1785,7 +1796,7 @@ components:
           type: boolean
           description: >-
             The horizon has passed the newest backup. Free nothing but the cache, and move no hold.
-            Such a retention is refused to a client that does not send `Fedcat-Level` 12 or more.
+            Such a retention is refused to a client that sends no `Fedcat-Level`.
         sharers:
           description: The other tables that have published from one of this table's logs. A collector must find each one's hold before it trims that log.
           type: array

@@ -4,16 +4,13 @@ and queries of that struct fail. Cause: the catalog reads no file, and that snap
 In the control this release attaches it, and the change is refused."""
 
 import json
-import subprocess
+from contextlib import nullcontext
 
 import pyarrow as pa
+from earlier import release
 from fedcat import Client
 from pyiceberg.catalog.sql import SqlCatalog
-from rig import CONTROL, ENV, WORK, T, answer, catalog, create, fedcat, run, verdict
-
-
-def release(commit):
-    return subprocess.check_output(["harness/upgrade/release", commit], text=True).strip() + "/bin/fedcat"
+from rig import CONTROL, ENV, WORK, T, answer, catalog, catalog_down, create, fedcat, run, verdict
 
 
 def case():
@@ -22,11 +19,15 @@ def case():
     rows = pa.Table.from_pylist([{"id": 1, "item": {"sku": "A1", "size": 42}}])
     owner = lake.create_table("n.t", rows.schema)
     owner.append(rows)
-    catalog()
-    create("id:long", "files")
-    fedcat("schema", "add-column", T, "item", "struct<sku: string>")
-    program = "bin/fedcat" if CONTROL else release("b23ec63d")
-    subprocess.run([program, "table", "attach-iceberg", T, owner.metadata_location], env=ENV, check=True, timeout=150)
+    with nullcontext() if CONTROL else release("b23ec63d"):
+        catalog()
+        create("id:long", "files")
+        fedcat("schema", "add-column", T, "item", "struct<sku: string>")
+        fedcat("table", "attach-iceberg", T, owner.metadata_location)
+        catalog_down()
+    fedcat("cluster", "up", "--dir", WORK + "/cluster")
+    # Level 18 would ask for this table to be attached again, since its pages have no checksums.
+    fedcat("cluster", "upgrade", "--to", 17)
     schema = json.loads(fedcat("cut", T, "--json").stdout)["tables"][0]["schema"]["id"]
     edit = {"op": "widen", "column": "item", "type": "struct<sku: string, size: string>"}
     print(Client(ENV["FEDCAT_URL"]).commit({"type": "alter", "table": T, "schema_id": schema, "edits": [edit]}))

@@ -1,6 +1,6 @@
 # A flipped bit in memory was served
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: suspects/30, suspects/25, K22.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: suspects/30, suspects/25, K22.
 
 Recorded as a limit of [the running hash](../../decisions/running-hash.md#limits), and shown by a script that changes a byte of the heap.
 
@@ -44,3 +44,7 @@ That covers the names of tables, dropped tables and pins, lists of tables, and g
 The catalog's own counters, such as its version, and what only the rules keep of a table have no sums (`suspects/30`). A bit there stops a voter only once it changes an outcome.
 They are single fields in dozens of classes, each of which would need a sum. Java shows a program none of its references, so those can have none.
 No program can notice a bit that flips after its last check, as in a reply's buffer, or one in its own code. ECC memory covers all of this.
+
+## How it ended
+
+The counters of a voter and of a read replica have one checksum. The test is `DamagedMemoryTest.aFlippedBitInACounterReachesNoCutCommitSnapshotOrBackup`. A bit that flips after the last check is assumption A6.

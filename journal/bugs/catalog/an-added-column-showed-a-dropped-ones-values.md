@@ -1,6 +1,6 @@
 # An added column showed a dropped one's values
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: rows/40, keyed/40.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: rows/40, keyed/40.
 
 Found by an independent test of the catalog and its workers, at 30b91500.
 
@@ -22,3 +22,7 @@ Old Parquet files may still have the column's name, though not its key. Reading 
 Below level 15, `add-column` warns if the table has dropped any column, and names the step. Above it that would warn of every add after any drop.
 
 Debezium cannot send another key, so there a column keeps its name, and [has its own fix](../workers/debeziums-old-values-showed-in-a-column-added-again.md).
+
+## How it ended
+
+[An inherited table's past is unknown](../../decisions/inherited-tables.md). The test is `FormerFieldsTest`.

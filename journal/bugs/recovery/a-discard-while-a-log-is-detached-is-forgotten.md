@@ -1,6 +1,6 @@
 # A discard while a log is detached is forgotten once it returns
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/97, leads/45.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/97, leads/45.
 
 **Found by** an independent test of a200207c, at e5eb667c.
 
@@ -13,3 +13,7 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/97, leads/45.
 **Test.** `DiscardedRowsIT.aDiscardWhileTheLogIsDetachedCountsOnceItIsBack`.
 
 **Open** as `leads/45`: the note that e5eb667c wrote. No fix has been tried.
+
+## How it ended
+
+[An inherited table's past is unknown](../../decisions/inherited-tables.md). The tests are in `DiscardedRowsIT`.

@@ -1,6 +1,6 @@
 # A lost load hides an earlier release's discard
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/59.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/59.
 
 **Found** by reading [the fix](a-second-salvage-calls-equal-rows-other.md) that leaves it.
 
@@ -10,4 +10,8 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/59.
 
 **What failed.** Comparing by values whenever such a discard may have happened put equal rows that were really lost into `other`, which is worse.
 
-**Test.** `harness/known-issues/recovery/59-a-lost-load-hides-an-earlier-releases-discard.py`.
+**Test.** Formerly the script recovery/59.
+
+## How it ended
+
+[An inherited table's past is unknown](../../decisions/inherited-tables.md). The tests are in `DiscardedRowsIT`.

@@ -1,6 +1,6 @@
 # Holds that were put back forgot another catalog's table
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/25, recovery/33, recovery/34, operator/33, recovery/57.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/25, recovery/33, recovery/34, operator/33, recovery/57.
 
 Found by an independent test of recovery.
 
@@ -30,3 +30,7 @@ Now any copy loses it, unless `table relocate` can read the original, that has a
 **Cost.** A few more small reads in a collector's round, and one listing in the file store. A local log that is copied to a new disk under the same path needs `fedcat table trim` once. So does one that an earlier release had used, and that was copied or relocated before this release first used it, and a copy to which a table is relocated without the original in reach, or through the API.
 
 **Open** as `recovery/57`: the copy of an empty log from below level 15 that kept no times. [A review](../../runs/a-review-of-tests-and-limits-since-e5eb667c.md) found that it is no limit, since to withdraw each such permit once would cover it. That has not been tried.
+
+## How it ended
+
+[An inherited table's past is unknown](../../decisions/inherited-tables.md). The test is `SharedLogHoldsIT.soDoesAnyLogThatOnlyAnEarlierReleaseHasUsed`.

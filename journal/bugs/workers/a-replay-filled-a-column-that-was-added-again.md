@@ -1,6 +1,6 @@
 # A replay filled a column that was added again
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/70, keyed/45.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/70, keyed/45.
 
 Found by an independent test of the fixes to keyed tables.
 
@@ -25,3 +25,7 @@ There is none if an earlier release published the first round, or if the order i
 The table then holds no place in the source from before the drop. A repeat and a backfill that keeps its row's order leave the same evidence, and the backfill must be applied.
 
 **Open** as `keyed/45`, for the trimmed log. [A review](../../runs/a-review-of-tests-and-limits-since-e5eb667c.md) found that this is no proof: each round could note its highest `source.ts_ms`, and the added column could keep that value. That has not been tried.
+
+## How it ended
+
+[A field serves one column](../../decisions/a-field-serves-one-column.md). The test is `FormerFieldsIT`.

@@ -1,6 +1,6 @@
 # An earlier client's refused load is not told to upgrade
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: leads/41.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: leads/41.
 
 **Found** as a lead of an independent test of upgrades.
 
@@ -13,4 +13,8 @@ Date: 2027-01-09. Area: workers. Status: open. Ids: leads/41.
 **What was weighed, and not built.** Only a node's refusal could give those clients other words. Up to its failure a load has read the clock, the table and its notes, as every ingest does, so that refusal would stop their ingests too.
 A node could hide the note and refuse the commit. The client would then first write up to a whole commit's files in vain, and its salvage would no longer put the loads in doubt.
 
-**Test.** `harness/known-issues/leads/41-an-earlier-clients-load-is-not-told-to-upgrade.py`.
+**Test.** Formerly the script leads/41.
+
+## How it ended
+
+A node refuses every client below level 17, and tells it to upgrade. The test is `ClientLevelIT`.

@@ -1,6 +1,6 @@
 # Debezium's old values showed in a column that was added again
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/42.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/42.
 
 Found by reading [an earlier fix](../catalog/an-added-column-showed-a-dropped-ones-values.md).
 
@@ -25,3 +25,7 @@ The test is `UpsertCommandIT.norDoesItAfterADropThroughTheApi`.
 A format level would not help. The catalog cannot see a log, so a record that was appended just before the drop and one just after the add leave it in the same state, and leave the log with the same bytes. Only two clocks tell them apart.
 
 **What no design can mend.** A change may first reach the log after the column was added again. Its bytes and its position are then those of a later change of a source that kept its column.
+
+## How it ended
+
+[A field serves one column](../../decisions/a-field-serves-one-column.md). The test is `FormerFieldsIT`.

@@ -10,6 +10,7 @@ import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.table.CatalogId;
@@ -32,6 +33,7 @@ import org.pcollections.TreePSet;
 public final class CachedCatalog implements CatalogView {
     private final CatalogId id;
     private final Clock clock;
+    private final long sumOfClock;
     private final Access access;
     private final Restores restores;
     private final HashTrie<TableName, CachedTable> tables;
@@ -40,6 +42,7 @@ public final class CachedCatalog implements CatalogView {
             CatalogId id, Clock clock, Access access, Restores restores, HashTrie<TableName, CachedTable> tables) {
         this.id = id;
         this.clock = clock;
+        this.sumOfClock = sumOf(clock);
         this.access = access;
         this.restores = restores;
         this.tables = tables;
@@ -68,11 +71,11 @@ public final class CachedCatalog implements CatalogView {
 
     /** @param table what the catalog has under that name at this very version */
     public CachedCatalog with(TableName name, CachedTable table) {
-        return new CachedCatalog(id, clock, access, restores, tables.plus(name, table));
+        return new CachedCatalog(id, clock(), access, restores, tables.plus(name, table));
     }
 
     public CachedCatalog without(TableName name) {
-        return new CachedCatalog(id, clock, access, restores, tables.minus(name));
+        return new CachedCatalog(id, clock(), access, restores, tables.minus(name));
     }
 
     CachedCatalog with(CatalogId newId, Clock newClock, Access newAccess) {
@@ -91,17 +94,25 @@ public final class CachedCatalog implements CatalogView {
 
     @Override
     public long version() {
-        return clock.version();
+        return clock().version();
     }
 
     @Override
     public Clock clock() {
+        MemorySum.require(sumOfClock, sumOf(clock), "the catalog's counters");
         return clock;
+    }
+
+    private static long sumOf(Clock clock) {
+        long sum = MemorySum.add(clock.version(), clock.clockMs());
+        sum = MemorySum.add(MemorySum.add(sum, clock.horizon()), clock.retentionMs());
+        sum = MemorySum.add(MemorySum.add(sum, clock.plainKeysThrough()), clock.inheritedThrough());
+        return MemorySum.add(sum, clock.level().number());
     }
 
     @Override
     public FormatLevel level() {
-        return clock.level();
+        return clock().level();
     }
 
     @Override
@@ -130,7 +141,7 @@ public final class CachedCatalog implements CatalogView {
     public Cut cut(List<TableName> names) {
         return new Cut(
                 version(),
-                clock.retentionMs(),
+                clock().retentionMs(),
                 Limits.some("tables", names, Limits.TABLES_PER_CUT).stream()
                         .map(this::get)
                         .map(Table::decodedAnew)

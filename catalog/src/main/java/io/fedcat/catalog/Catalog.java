@@ -21,6 +21,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.claim.Claim;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
@@ -64,22 +65,26 @@ public final class Catalog implements CatalogView {
     public static final long CLOCK_LAG_MS = 1000;
 
     private final State state;
+    private final long sumOfCounters;
 
     Catalog(State state) {
         this.state = state;
+        this.sumOfCounters = state.sumOfCounters();
     }
 
     public static Catalog empty(FormatLevel level) {
         return new Catalog(State.empty(level));
     }
 
+    /** Every use passes through here, so that no damaged counter is served, stored or given a new checksum. */
     State state() {
+        MemorySum.require(sumOfCounters, state.sumOfCounters(), "the catalog's counters");
         return state;
     }
 
     /** @throws BrokenInvariant and nothing else, whatever the command holds */
     public Step apply(Command command) {
-        State now = state.at(command.stampMs());
+        State now = state().at(command.stampMs());
         if (command instanceof Command.Tick tick) {
             return new Step(new Catalog(now.tick(tick).raisedTo(tick.level())), null, List.of());
         }
@@ -102,7 +107,7 @@ public final class Catalog implements CatalogView {
      * @return a number without meaning. The caller must keep it somewhere, or the compiler may drop the work.
      */
     public long prefetch(List<Command> commands, int next) {
-        return Prefetch.before(next, commands, state);
+        return Prefetch.before(next, commands, state());
     }
 
     private static Step decideOnce(State now, Command.Submit submit, Rights rights) {
@@ -150,42 +155,42 @@ public final class Catalog implements CatalogView {
 
     @Override
     public CatalogTag tag() {
-        return new CatalogTag(id(), state.restores().lastVersion());
+        return new CatalogTag(id(), state().restores().lastVersion());
     }
 
     public long clockMs() {
-        return state.clockMs();
+        return state().clockMs();
     }
 
     public CatalogId id() {
-        return state.tables().catalogId();
+        return state().tables().catalogId();
     }
 
     @Override
     public long version() {
-        return state.version();
+        return state().version();
     }
 
     /** Whether a request of this sender has been decided under this id. Its next under the same id then changes nothing. */
     public boolean remembers(Identity sender, RequestId id) {
-        return state.outcomes().contains(sender.principal(), id);
+        return state().outcomes().contains(sender.principal(), id);
     }
 
     @Override
     public Clock clock() {
         return new Clock(
                 version(),
-                state.clockMs(),
-                state.horizon().version(),
-                state.horizon().retentionMs(),
+                state().clockMs(),
+                state().horizon().version(),
+                state().horizon().retentionMs(),
                 level(),
-                state.restores().plainKeysThrough(),
-                state.restores().inheritedThrough());
+                state().restores().plainKeysThrough(),
+                state().restores().inheritedThrough());
     }
 
     @Override
     public FormatLevel level() {
-        return state.level();
+        return state().level();
     }
 
     @Override
@@ -195,41 +200,41 @@ public final class Catalog implements CatalogView {
 
     @Override
     public @Nullable Table find(TableName name) {
-        return state.tables().findTable(name);
+        return state().tables().findTable(name);
     }
 
     @Override
     public @Nullable FoundTable lookUp(TableName name) {
-        return state.tables().lookUp(name);
+        return state().tables().lookUp(name);
     }
 
     @Override
     public long prefetchCuts(List<TableName> names) {
-        return state.tables().prefetchCuts(names);
+        return state().tables().prefetchCuts(names);
     }
 
     /** It is 0 if no table has that name. */
     public long idOf(TableName name) {
-        return state.tables().idOf(name);
+        return state().tables().idOf(name);
     }
 
     /** Visits the tables whose last change came after a version, in no useful order. Passing over the others is quick. */
     public void forEachTableChangedAfter(long version, Consumer<Table> visitor) {
-        state.tables().forEachChangedAfter(version, visitor);
+        state().tables().forEachChangedAfter(version, visitor);
     }
 
     @Override
     public Cut cut(List<TableName> names) {
         return cut(
                 version(),
-                state.horizon().retentionMs(),
+                state().horizon().retentionMs(),
                 names,
-                name -> state.tables().get(name).table());
+                name -> state().tables().get(name).table());
     }
 
     public Cut cutAtPin(String pinName, List<TableName> names) {
-        Pin pin = state.pins().get(pinName);
-        long pinnedForMs = Math.max(0, pin.expiresAtMs() - state.clockMs() - CLOCK_LAG_MS);
+        Pin pin = state().pins().get(pinName);
+        long pinnedForMs = Math.max(0, pin.expiresAtMs() - state().clockMs() - CLOCK_LAG_MS);
         return cut(pin.version(), pinnedForMs, names, name -> timeline(name).at(pin.version()));
     }
 
@@ -240,12 +245,12 @@ public final class Catalog implements CatalogView {
 
     /** Likewise, of those that the asker may read. */
     public TableList tables(@Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        return page(state.tables().list(namespace, after).filter(name -> asker.has(Privilege.READ, name)), limit);
+        return page(state().tables().list(namespace, after).filter(name -> asker.has(Privilege.READ, name)), limit);
     }
 
     /** Likewise, with only the first of each namespace that follows that of {@code after}. */
     public TableList onePerNamespace(@Nullable TableName after, int limit, Rights asker) {
-        return page(state.tables().onePerNamespace(after, name -> asker.has(Privilege.READ, name)), limit);
+        return page(state().tables().onePerNamespace(after, name -> asker.has(Privilege.READ, name)), limit);
     }
 
     /** Likewise, of those whose schema ids are above a version. It looks at every table, but only briefly. */
@@ -255,11 +260,11 @@ public final class Catalog implements CatalogView {
                 name -> (namespace == null || name.namespace().equals(namespace))
                         && (after == null || name.compareTo(after) > 0)
                         && asker.has(Privilege.READ, name);
-        return page(state.tables().definedAfter(version, wanted, pageSize(limit) + 1).stream(), limit);
+        return page(state().tables().definedAfter(version, wanted, pageSize(limit) + 1).stream(), limit);
     }
 
     private TableList page(Stream<TableName> names, int limit) {
-        List<TableList.Entry> found = state.tables()
+        List<TableList.Entry> found = state().tables()
                 .findAll(names.limit(pageSize(limit) + 1L).toList())
                 .map(table -> new TableList.Entry(
                         table.name(),
@@ -279,11 +284,11 @@ public final class Catalog implements CatalogView {
         if (page.more()) {
             return page;
         }
-        List<TableList.Dropped> dropped = state.tables().departures().waiting(namespace, state.freeable()).stream()
+        List<TableList.Dropped> dropped = state().tables().departures().waiting(namespace, state().freeable()).stream()
                 .filter(table -> asker.has(Privilege.READ, table.name()))
-                .filter(table -> !state.restores().quarantined().contains(table.name()))
+                .filter(table -> !state().restores().quarantined().contains(table.name()))
                 .filter(table -> {
-                    TableState live = state.tables().find(table.name());
+                    TableState live = state().tables().find(table.name());
                     return live == null || live.table().sources().isEmpty();
                 })
                 .toList();
@@ -297,29 +302,29 @@ public final class Catalog implements CatalogView {
     }
 
     public @Nullable Claim poolClaimOn(Table table) {
-        return state.claims().poolClaimOn(table);
+        return state().claims().poolClaimOn(table);
     }
 
     public ClaimList claims(TableName name) {
         if (idOf(name) == 0) {
             throw Tables.unknown(name);
         }
-        return new ClaimList(state.clockMs(), state.claims().on(name));
+        return new ClaimList(state().clockMs(), state().claims().on(name));
     }
 
     /** It is refused in quarantine, so that repeatable work stops before it touches a store that may be another catalog's. */
     public ProgressList progress(TableName name) {
-        state.restores().requireNotQuarantined(name);
-        TableState table = state.tables().get(name);
-        List<RestoreList.Restore> restores = state.restores().past();
+        state().restores().requireNotQuarantined(name);
+        TableState table = state().tables().get(name);
+        List<RestoreList.Restore> restores = state().restores().past();
         return new ProgressList(
                 table.table().id(),
                 restores.isEmpty() ? 0 : restores.get(restores.size() - 1).version(),
-                table.progress().report(state.clockMs()));
+                table.progress().report(state().clockMs()));
     }
 
     public RowCounts rowCounts(TableName name) {
-        TableState found = state.tables().get(name);
+        TableState found = state().tables().get(name);
         return new RowCounts(
                 found.table().id(),
                 found.tally().deleted(),
@@ -334,17 +339,17 @@ public final class Catalog implements CatalogView {
     }
 
     public boolean isQuarantined(TableName name) {
-        return state.restores().quarantined().contains(name);
+        return state().restores().quarantined().contains(name);
     }
 
     /** Whether edits have added rows in the lanes of other authors than statements. */
     public boolean hasRowsOfOtherAuthors(TableName name) {
-        return state.tables().get(name).tally().authorship() == Authorship.ROWS_BEYOND_LANE_0;
+        return state().tables().get(name).tally().authorship() == Authorship.ROWS_BEYOND_LANE_0;
     }
 
     public PinList pins() {
         return new PinList(
-                state.clockMs(), state.horizon().version(), state.pins().all());
+                state().clockMs(), state().horizon().version(), state().pins().all());
     }
 
     /** The table's newest commits, or the newest of those below the version {@code before}. */
@@ -358,7 +363,7 @@ public final class Catalog implements CatalogView {
 
     /** The table's first commits after {@code version}, its drop among them. If there are none it costs one look-up. */
     public History changesAfter(TableName name, long version, int limit) {
-        state.requireVersion(Limits.notNegative("a version", version));
+        state().requireVersion(Limits.notNegative("a version", version));
         return timeline(name).after(version, pageSize(limit));
     }
 
@@ -368,7 +373,7 @@ public final class Catalog implements CatalogView {
 
     /** @param gathered is told of the heap that the answer takes as it grows, and may end the walk by throwing */
     public SchemaHistory schemas(TableName name, LongConsumer gathered) {
-        return timeline(name).schemasOf(state.tables().get(name).table().id(), gathered);
+        return timeline(name).schemasOf(state().tables().get(name).table().id(), gathered);
     }
 
     public Retention retention(TableName name) {
@@ -386,14 +391,14 @@ public final class Catalog implements CatalogView {
 
     /** @param gathered is told of the heap that the answer takes as it grows, and may end the walk by throwing */
     public RetentionUpdate retentionSince(TableName name, long since, LongConsumer gathered) {
-        state.restores().requireNotQuarantined(name);
-        long horizon = state.horizon().version();
-        TableState newest = state.tables().find(name);
+        state().restores().requireNotQuarantined(name);
+        long horizon = state().horizon().version();
+        TableState newest = state().tables().find(name);
         long first = newest != null && horizon < since && since <= version() ? since : horizon;
         StoreUse use = new StoreUse(newest, gathered);
-        PinnedEnds pinned = new PinnedEnds(state.pins(), gathered);
-        List<Retention.Departed> departed = state.tables().departures().of(name, state.freeable());
-        if (!state.tables().departures().has(name) || state.tables().hasHistory(name)) {
+        PinnedEnds pinned = new PinnedEnds(state().pins(), gathered);
+        List<Retention.Departed> departed = state().tables().departures().of(name, state().freeable());
+        if (!state().tables().departures().has(name) || state().tables().hasHistory(name)) {
             timeline(name).forEachSince(first, table -> {
                 use.add(table);
                 pinned.add(table);
@@ -403,76 +408,77 @@ public final class Catalog implements CatalogView {
             return retentionSince(name, horizon, gathered);
         }
         List<Long> liveTokens =
-                state.claims().on(name).stream().map(Claim::token).toList();
+                state().claims().on(name).stream().map(Claim::token).toList();
         return new RetentionUpdate(
                 first,
                 new Retention(
                         version(),
                         horizon,
-                        state.claims().lastToken(),
+                        state().claims().lastToken(),
                         liveTokens,
                         use.stores(),
                         departed,
                         id(),
-                        newest == null ? List.of() : Sharers.of(newest.table(), state.tables()),
+                        newest == null ? List.of() : Sharers.of(newest.table(), state().tables()),
                         isCollectionPaused()),
-                pinned.result(first, state.horizon().retentionMs()));
+                pinned.result(first, state().horizon().retentionMs()));
     }
 
     /** Whether the horizon has passed the newest backup. */
     public boolean isCollectionPaused() {
-        return state.isCollectionPaused();
+        return state().isCollectionPaused();
     }
 
     public Backups backups() {
-        return state.backups();
+        return state().backups();
     }
 
     /** A page of the quarantined tables follows {@code after}. */
     public RestoreList restores(@Nullable TableName after, int limit) {
-        return state.restores().report(after, pageSize(limit), state.backups().unnoticed());
+        return state().restores()
+                .report(after, pageSize(limit), state().backups().unnoticed());
     }
 
     @Override
     public void requireNotLost(long version) {
-        state.restores().requireNotLost(version);
+        state().restores().requireNotLost(version);
     }
 
     /** The history of all tables, for a node to move out of the heap. */
     public Versions versions() {
-        return state.versions();
+        return state().versions();
     }
 
     /** The same catalog, which reads its sealed history up to that version from the archive. */
     public Catalog withHistoryArchived(long version, HistoryArchive archive) {
-        return new Catalog(state.with(state.versions().archivedThrough(version, archive)));
+        return new Catalog(state().with(state().versions().archivedThrough(version, archive)));
     }
 
     @Override
     public Access access() {
-        return state.access();
+        return state().access();
     }
 
     public int tableCount() {
-        return state.tables().size();
+        return state().tables().size();
     }
 
     /** The size of the history that is retained. */
     public long historyBytes() {
-        return state.budgets().historyBytes();
+        return state().budgets().historyBytes();
     }
 
     public int claimCount() {
-        return state.claims().size();
+        return state().claims().size();
     }
 
     private Timeline timeline(TableName name) {
         return new Timeline(
                 name,
                 find(name),
-                state.tables().lastChange(name),
-                state.versions(),
-                state.horizon().version());
+                state().tables().lastChange(name),
+                state().versions(),
+                state().horizon().version());
     }
 
     private static Cut cut(long version, long pinnedForMs, List<TableName> names, Function<TableName, Table> lookUp) {

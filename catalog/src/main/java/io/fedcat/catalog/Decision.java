@@ -135,7 +135,8 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
                 state.tables(),
                 state.claims(),
                 state.budgets().capacity(),
-                new Committer.RuleSet(state.level(), state.backups().exist()));
+                new Committer.RuleSet(
+                        state.level(), state.backups().exist(), state.restores().inheritedThrough()));
         State next = state.with(result, sender);
         for (TableName name : result.changed()) {
             if (state.restores().quarantined().contains(name)) {

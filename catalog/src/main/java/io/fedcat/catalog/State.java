@@ -17,6 +17,7 @@ import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.table.TableName;
 
 /** All that replicas agree on. Each part is immutable and has one concern. */
@@ -51,6 +52,15 @@ record State(
 
     long version() {
         return versions.last();
+    }
+
+    /** A {@link MemorySum} of the numbers that no table, claim or other entry covers with its own. */
+    long sumOfCounters() {
+        long sum = MemorySum.add(version(), clockMs);
+        sum = MemorySum.add(MemorySum.add(sum, horizon.version()), horizon.retentionMs());
+        sum = MemorySum.add(MemorySum.add(sum, claims.lastToken()), tables.lastId());
+        sum = MemorySum.add(MemorySum.add(sum, restores.plainKeysThrough()), restores.inheritedThrough());
+        return MemorySum.add(sum, level.number());
     }
 
     boolean isCollectionPaused() {

@@ -71,6 +71,28 @@ class DamagedMemoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"last", "lastToken", "lastId"})
+    void aFlippedBitInACounterReachesNoCutCommitSnapshotOrBackup(String counter) throws ReflectiveOperationException {
+        Fixture f = new Fixture();
+        Change change = f.alter(Fixture.add("note"));
+        State state = f.catalog.state();
+        Object owner = Map.of("last", state.versions(), "lastToken", state.claims(), "lastId", state.tables())
+                .get(counter);
+        Field field = requireNonNull(owner).getClass().getDeclaredField(counter);
+        field.setAccessible(true);
+        field.setLong(owner, field.getLong(owner) ^ 64);
+
+        for (ThrowingCallable use : List.<ThrowingCallable>of(
+                () -> f.catalog.cut(List.of(Fixture.EVENTS)),
+                () -> f.catalog.clock(),
+                () -> f.save(change),
+                () -> Snapshots.of(f.catalog),
+                () -> Backup.of(f.catalog, "test", 0))) {
+            assertThatThrownBy(use).matches(DamagedMemory::caused);
+        }
+    }
+
     /** The texts of a column, a location, a manifest, a snapshot, an earlier commit's author, a pin, a note and a claim; a lane's end, and a claim's expiry. */
     @ParameterizedTest
     @ValueSource(

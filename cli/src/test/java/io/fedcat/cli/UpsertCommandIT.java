@@ -3,9 +3,6 @@ package io.fedcat.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.change.Alter;
-import io.fedcat.model.change.SchemaEdit;
-import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
@@ -92,46 +89,36 @@ class UpsertCommandIT extends LoadedTables {
         assertThat(sql("FROM @")).containsExactly("1,5,paid");
     }
 
-    @Test
-    void aChangeFromBeforeADropShowsNoValueInAColumnThatIsAddedAgain() throws IOException {
-        create(COLUMNS, "").text();
-        run("table upsert --debezium --order-by version", table).text();
-        append("{'op':'c','after':{'id':1,'version':1,'status':'dropped'}}");
+    @ParameterizedTest
+    @ValueSource(strings = {"4294967312", "1/10", "source.ts_ms=2000"})
+    void aChangeFromBeforeADropShowsNoValueInAColumnThatIsAddedAgain(String since) throws IOException {
+        createForDebezium();
+        append("{'op':'c','after':{'id':1,'status':'dropped'},'source':{'lsn':4294967311,'ts_ms':1999}}");
         run("schema drop-column " + table + " status").text();
-        append("{'op':'c','after':{'id':2,'version':2,'status':'new'}}");
-        run("schema add-column " + table + " status string").text();
+        append("{'op':'c','after':{'id':2,'status':'new'},'source':{'lsn':4294967312,'ts_ms':2000}}");
+        assertThat(run("schema add-column " + table + " status string").err())
+                .contains("--since POSITION", "source.lsn");
+        run("schema add-column " + table + " status string --since " + since).text();
         run("publisher --once", table).text();
         assertThat(sql("SELECT coalesce(status, 'none') FROM @ ORDER BY id")).containsExactly("none", "new");
     }
 
-    /** A local log has no timestamps, but reads a key that is named as the field is. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoesItAfterADropThroughTheApi(boolean wasSentLater) throws IOException {
-        create(COLUMNS, "").text();
-        run("table upsert --debezium --order-by version", table).text();
-        Table before = client.cut(TableName.parse(table)).join().table();
-        client.submit(Commit.of(
-                        "ana", new Alter(before.name(), before.schema().id(), List.of(new SchemaEdit.Drop("status")))))
-                .join()
-                .orThrow();
-        append("{'record_timestamp()':%s,'op':'c','after':{'id':1,'version':1,'status':'sent'}}"
-                .formatted(wasSentLater ? Long.MAX_VALUE : 1));
-        run("schema add-column " + table + " status string").text();
-        run("publisher --once", table).text();
-        assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly(wasSentLater ? "sent" : "none");
-    }
-
     @Test
     void norDoesItAfterARenameAndARemap() throws IOException {
-        create(COLUMNS, "").text();
-        run("table upsert --debezium --order-by version", table).text();
-        append("{'record_timestamp()':1,'op':'c','after':{'id':1,'version':1,'status':'former'}}");
+        createForDebezium();
+        append("{'op':'c','after':{'id':1,'status':'former'},'source':{'lsn':5}}");
         run("schema rename-column " + table + " status state").text();
         run("schema remap-column " + table + " state log after.state").text();
-        run("schema add-column " + table + " status string").text();
+        assertThat(run("schema add-column " + table + " status string").err()).contains("--since POSITION");
+        run("schema add-column " + table + " status string --since 6").text();
         run("publisher --once", table).text();
         assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly("none");
+    }
+
+    private void createForDebezium() throws IOException {
+        create(COLUMNS, "").text();
+        run("schema remap-column " + table + " version log source.lsn").text();
+        run("table upsert --debezium --order-by version", table).text();
     }
 
     private void produce(String... records) {

@@ -25,6 +25,9 @@ public record FormatLevel(int number) implements Comparable<FormatLevel> {
     /** The oldest at which a catalog runs. Its release names no level, so whatever names none is at this one. */
     public static final FormatLevel OLDEST = LEVEL_11;
 
+    /** A node refuses every request of a client that names an older one. Those keep too little record of what they do in the stores. */
+    public static final FormatLevel OLDEST_CLIENT = LEVEL_17;
+
     /** The newest that this release supports. New and restored catalogs start there. */
     public static final FormatLevel NEWEST = LEVEL_18;
 

@@ -1,9 +1,11 @@
 package io.fedcat.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.SourcePosition;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -379,8 +381,7 @@ class DebeziumRecordsIT extends KeyedTables {
     @Test
     void aReplayShowsNoDroppedValueInAColumnThatWasAddedAgain() {
         send(envelope("c", 1, 10, "dropped"));
-        alter(new SchemaEdit.Drop("status"));
-        add("status", "string");
+        addStatusAgain(new SourcePosition(null, 15));
         send(envelope("c", 1, 10, "dropped"), envelope("c", 2, 20, "new"));
         assertThat(query("SELECT status FROM @ ORDER BY id")).containsExactly("null", "new");
     }
@@ -404,8 +405,7 @@ class DebeziumRecordsIT extends KeyedTables {
                 changed.apply(11, "'id':1,'status':" + LEFT_OUT),
                 changed.apply(12, "'id':3,'status':'dropped'"));
         beforeTheDrop.run();
-        alter(new SchemaEdit.Drop("status"));
-        add("status", "string");
+        addStatusAgain(new SourcePosition(null, order.equals("source.lsn") ? 15 : 2));
         for (int replay = 0; replay < 2; replay++) {
             beforeTheDrop.run();
             moveAndFold();
@@ -427,8 +427,7 @@ class DebeziumRecordsIT extends KeyedTables {
         send(IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> at.apply(100, change("c", 50 + id, "'version':1,'id':" + id)))
                 .toArray(String[]::new));
-        alter(new SchemaEdit.Drop("status"));
-        add("status", "string");
+        addStatusAgain(new SourcePosition(null, 80));
         send(
                 at.apply(90, change("r", 60, "'id':1,'version':1,'status':'sent'"))
                         .replace("[\\\"60\\\"", "[null"),
@@ -551,6 +550,12 @@ class DebeziumRecordsIT extends KeyedTables {
         if (table().edits().setAside() == 0) {
             acceptDoubts();
         }
+    }
+
+    private void addStatusAgain(SourcePosition since) {
+        alter(new SchemaEdit.Drop("status"));
+        assertThatThrownBy(() -> add("status", "string")).hasMessageContaining("--since");
+        alter(new SchemaEdit.Add("status", ColumnType.parse("string"), false, 0, null, since));
     }
 
     private void add(String column, String type) {

@@ -37,7 +37,7 @@ class UpgradedKeyedTableIT extends KeyedTables {
     }
 
     @Test
-    void aNewSnapshotReplacesACompletedRowButNoneThatAStatementChanged() {
+    void aNewSnapshotThatDiffersFromAnEditsRowStopsItsLane() {
         create(DEBEZIUM);
         alter(new SchemaEdit.Add("body", ColumnType.parse("string")));
         for (int id = 1; id <= 3; id++) {
@@ -52,6 +52,12 @@ class UpgradedKeyedTableIT extends KeyedTables {
         send(IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> withBody(envelope("r", id, 30, "shipped"), "long"))
                 .toArray(String[]::new));
+        assertThat(publisher.obstacle().orElseThrow()).contains("(id=1)", "before format level 18");
+        assertThat(table().edits().setAside()).isZero();
+
+        acceptDoubts();
+        assertThat(table().edits().setAside()).isEqualTo(3);
+        send(withBody(envelope("u", 1, 40, "shipped"), "long"));
         assertThat(rows()).containsExactly("1:shipped", "2:mended", "3:paid");
         assertVerified();
     }

@@ -4,7 +4,9 @@ import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SourceSpec;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,7 +78,7 @@ class DiscardedRowsIT extends OnOwnCatalog {
 
     @ParameterizedTest
     @CsvSource({"log, false", "rows, false", "log, true"})
-    void soDoesOneAfterADiscardThatLeftNoNotes(String source, boolean isOneDeleted) throws IOException {
+    void anExportIsUnsureAfterADiscardThatLeftNoNotes(String source, boolean isOneDeleted) throws IOException {
         shipments.ingest(source, 2);
         moveAndLoseAll(source);
         Exported.afterSalvage(shipments, dir).ingestInto(source);
@@ -88,8 +91,33 @@ class DiscardedRowsIT extends OnOwnCatalog {
         }
         moveAndLoseAll(source);
 
-        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing"))
-                .containsExactlyInAnyOrderElementsOf(isOneDeleted ? List.of(1L, 2L, 3L) : List.of(0L, 1L, 2L, 3L));
+        assertUnsureOf(isOneDeleted ? List.of(1L, 2L, 3L) : List.of(0L, 1L, 2L, 3L));
+    }
+
+    @Test
+    void soIsThatOfAnInheritedTableAfterAnyDiscard() throws IOException {
+        startAnewAt(FormatLevel.LEVEL_17);
+        useATableWithoutAKey();
+        shipments.client().cluster().raiseLevel(FormatLevel.NEWEST).join();
+        shipments.ingest(LOG, 2);
+        moveAndLoseAll(LOG);
+        Exported.afterSalvage(shipments, dir).ingestInto(LOG);
+        discard();
+        moveAndLoseAll(LOG);
+
+        assertUnsureOf(List.of(0L, 1L));
+    }
+
+    private void assertUnsureOf(List<Long> lost) throws IOException {
+        Exported exported = Exported.afterSalvage(shipments, dir);
+        assertThat(exported.directory().resolve("missing")).doesNotExist();
+        assertThat(idsIn(exported, "unsure")).containsAll(lost);
+        TableRecovery recovery = Exported.recovery(shipments);
+        assertThatThrownBy(() -> recovery.discard(
+                        new TableRecovery.GiveUp(exported.counts().rows(), Set.of())))
+                .hasMessageContaining("--give-up-unsure");
+        discard();
+        assertThat(recovery.kept().what()).isEmpty();
     }
 
     @Test
@@ -201,7 +229,8 @@ class DiscardedRowsIT extends OnOwnCatalog {
         new Ingester(shipments.context("ingest"), LOG).write(List.of(Map.of("id", 7L), Map.of("id", 7L)));
         moveAndLoseAll(LOG);
 
-        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).containsExactly(7L, 7L);
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), isOfAnEarlierRelease ? "unsure" : "missing"))
+                .containsExactly(7L, 7L);
     }
 
     private void removeTheDiscardsNotes() {

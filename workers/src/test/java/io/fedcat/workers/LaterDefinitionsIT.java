@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.engines.restore.StoreCheck;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.CreateTable;
@@ -90,15 +91,28 @@ class LaterDefinitionsIT extends OnOwnCatalog {
                 .isZero();
 
         Exported exported = export();
-        assertThat(exported.rows("missing"))
+        assertThat(exported.rows("unsure"))
                 .extracting(row -> row.get("status"))
                 .containsExactlyInAnyOrder("folded", "loaded 0", "loaded 1");
-        exported.ingestInto(LOG);
+        exported.ingestInto(LOG, "unsure");
         Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(exported.counts()));
 
         assertThat(shipments.scan(shipments.table())).containsOnlyKeys(0L, 1L, 100L);
         assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
         assertThat(Volumes.filesIn(dir.resolve(FILES), "/data/")).isEmpty();
+    }
+
+    @Test
+    void anExportBesideALostTableWithoutANameIsUnsure() throws IOException {
+        startAnewAt(FormatLevel.LEVEL_17);
+        long[] lost = new long[1];
+        loseWithItsPlates(() -> {
+            lost[0] = shipments.table().id();
+            insert("edited", 100);
+            shipments.ingest(ROWS, 2);
+        });
+
+        assertThat(export().counts().doubts()).singleElement().asString().contains("[" + lost[0] + "]", "--lost-id");
     }
 
     @Test
@@ -111,7 +125,7 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         });
         TableRecovery recovery = Exported.recovery(shipments);
 
-        assertThat(recovery.export(dir.resolve("named"), Set.of(lost[0])).missing())
+        assertThat(recovery.export(dir.resolve("named"), Set.of(lost[0])).unsure())
                 .isEqualTo(3);
         assertThatThrownBy(() -> recovery.export(
                         dir.resolve("wrong"), Set.of(shipments.table().id())))
@@ -134,7 +148,7 @@ class LaterDefinitionsIT extends OnOwnCatalog {
 
         assertThat(Exported.recovery(shipments)
                         .export(dir.resolve("named"), Set.of(lost[0]))
-                        .missing())
+                        .unsure())
                 .isEqualTo(missing);
     }
 
@@ -180,9 +194,7 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         Disk.deleteTree(dir.resolve(ROWS).resolve("fedcat-tables"));
         restoreAndCheck();
 
-        assertThat(export().rows("missing"))
-                .extracting(row -> row.get("status"))
-                .containsExactly("folded");
+        assertThat(export().rows("unsure")).extracting(row -> row.get("status")).containsExactly("folded");
     }
 
     @ParameterizedTest
@@ -211,7 +223,7 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         shipments.alter(rename);
         shipments.alter(add);
 
-        assertThat(export().rows("missing"))
+        assertThat(export().rows("unsure"))
                 .extracting(row -> row.get("former") + " " + row.get("status"))
                 .containsExactlyInAnyOrder("old null", "null new");
     }

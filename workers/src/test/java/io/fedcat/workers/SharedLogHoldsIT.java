@@ -84,18 +84,6 @@ class SharedLogHoldsIT extends OnOwnCatalog {
         assertTrimmedOnlyAfterAPermit("put back");
     }
 
-    @Test
-    void anEarlierReleasesLogWithNewPermissionsIsNoCopy() throws IOException {
-        shipments.handOff(8);
-        removeTheWatermark();
-        Files.setPosixFilePermissions(
-                dir.resolve(LOG).resolve("identity"), PosixFilePermissions.fromString("rw-rw----"));
-        awaitHorizon();
-
-        assertThat(collect(shipments.stores())).isEmpty();
-        assertThat(isTrimmed()).isTrue();
-    }
-
     enum OldCopy {
         WITH_ITS_TIMES,
         WITH_NEW_TIMES,
@@ -105,7 +93,7 @@ class SharedLogHoldsIT extends OnOwnCatalog {
 
     @ParameterizedTest
     @EnumSource
-    void aCopyOfALogBelowLevel15IsKnownByTheTimesOfItsFiles(OldCopy kind) throws Exception {
+    void aCopyOfALogBelowLevel15NeedsANewPermit(OldCopy kind) throws Exception {
         Path log = dir.resolve(LOG);
         shipments.handOff(8);
         if (kind == OldCopy.TRIMMED_WITH_NEW_TIMES) {
@@ -121,7 +109,6 @@ class SharedLogHoldsIT extends OnOwnCatalog {
                 Files.move(hold, hold.resolveSibling("hold-old.json"));
             }
         }
-        Thread.sleep(kind == OldCopy.WITH_ITS_TIMES ? 0 : 1100);
         Path older = Volumes.copy(log, dir.resolve("older"));
         for (Path file : Volumes.filesIn(older, "")) {
             Instant modified = Instant.now().minusSeconds(kind == OldCopy.WITH_ITS_TIMES ? 60 : 0);
@@ -131,7 +118,6 @@ class SharedLogHoldsIT extends OnOwnCatalog {
         Disk.deleteTree(log);
         Files.move(older, log);
         LaneVector first = firstPositions();
-        Thread.sleep(kind == OldCopy.TRIMMED_WITH_NEW_TIMES ? 1100 : 0);
         shipments.handOff(8);
         awaitHorizon();
 
@@ -144,18 +130,11 @@ class SharedLogHoldsIT extends OnOwnCatalog {
     }
 
     @Test
-    void aLogBelowLevel15ThatWasNeverCopiedIsTrimmedAfterTheUpgrade() throws Exception {
-        shipments.handOff(8);
-        Thread.sleep(1100);
+    void soDoesAnyLogThatOnlyAnEarlierReleaseHasUsed() throws IOException {
         shipments.handOff(8);
         makeTheLogOneOfLevel14();
-        for (Path file : Volumes.filesIn(dir.resolve(LOG), "")) {
-            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
-        }
-        awaitHorizon();
 
-        assertThat(collect(shipments.stores())).isEmpty();
-        assertThat(isTrimmed()).isTrue();
+        assertTrimmedOnlyAfterAPermit("table trim");
     }
 
     /** Its permit names no place. */

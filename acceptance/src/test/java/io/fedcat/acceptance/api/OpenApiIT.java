@@ -240,7 +240,7 @@ class OpenApiIT {
             Call call = Call.get("/v1/tables/" + name + read);
             // A client that names no level would show the dead rows, or pass over the dead files.
             assertThat(node.ask(call).text()).contains("Upgrade this client");
-            expect(200, call.with(Headers.LEVEL, "12"));
+            expect(200, call.with(Headers.LEVEL, "17"));
         }
     }
 

@@ -18,6 +18,7 @@ import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.SourcePosition;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -112,6 +113,9 @@ final class Alters {
             mappings.values()
                     .forEach(mapping -> mapping.add(
                             added, ending, besideAttached, table.schema().recordFormat(), formerKeys()));
+            if (draft.level().has(FormatLevel.LEVEL_18)) {
+                settleKeys(added, add);
+            }
             return "add %s %.200s".formatted(added.name(), added.type());
         }
         Column column = columns.get(edit.column());
@@ -143,7 +147,11 @@ final class Alters {
             MappingEditor mapping =
                     requireNonNull(mappings.get(table.source(remap.source()).name()));
             mapping.keyOf(column).ifPresent(this::abandon);
+            SourcePosition start = Optional.ofNullable(FormerFields.resolved(remap.since(), table))
+                    .or(() -> mapping.startOf(column, remap.field()))
+                    .orElse(null);
             mapping.map(column, remap.field(), draft.level());
+            mapping.startAt(column, start);
             return "remap " + column.name() + " in " + remap.source();
         }
         columns.drop(column);
@@ -156,13 +164,35 @@ final class Alters {
         return "drop " + column.name();
     }
 
+    private void settleKeys(Column added, SchemaEdit.Add add) {
+        if (draft.isInherited(table)) {
+            FormerFields.requireNamedIfUnknown(add, before);
+        }
+        SourcePosition start = FormerFields.resolved(add.since(), table);
+        String named = add.field();
+        for (MappingEditor mapping : mappings.values()) {
+            if (named != null) {
+                mapping.nameAdded(added, named);
+            }
+            mapping.startAt(added, start);
+        }
+        if (named != null || (table.schema().recordFormat() == Upsert.Format.DEBEZIUM && !add.uniqueField())) {
+            String key = mappings.values().stream()
+                    .flatMap(mapping -> mapping.keyOf(added).stream())
+                    .findFirst()
+                    // That which a log gets when it is attached again.
+                    .orElse(table.schema().recordFormat().pathOf(added.name()));
+            FormerFields.requireNoneAt(key, add, table, retired);
+        }
+    }
+
     private void abandon(String key) {
         if (draft.level().has(FormatLevel.LEVEL_15) && !SchemaEdit.Add.isUnique(key)) {
             retired = retired.abandoning(key);
         }
     }
 
-    /** Debezium can send a column only under its name, and stops sending one that its database has dropped. */
+    /** Debezium can send a column only under its name, so there a position parts it from a former one. */
     private @Nullable Predicate<String> formerKeys() {
         return draft.level().has(FormatLevel.LEVEL_15) && table.schema().recordFormat() != Upsert.Format.DEBEZIUM
                 ? retired::mayStillBeSent

@@ -49,8 +49,9 @@ public final class Committer {
      * What decides which rules apply.
      *
      * @param backedUp whether a backup has ever been begun
+     * @param inheritedThrough see {@link io.fedcat.model.report.Clock}
      */
-    public record RuleSet(FormatLevel level, boolean backedUp) {}
+    public record RuleSet(FormatLevel level, boolean backedUp, long inheritedThrough) {}
 
     private Committer() {}
 

@@ -78,6 +78,11 @@ final class Draft {
         return rules.level();
     }
 
+    /** Nothing is, below the level that records it. */
+    boolean isInherited(Table table) {
+        return table.id() <= rules.inheritedThrough();
+    }
+
     boolean isBackedUp() {
         return rules.backedUp();
     }

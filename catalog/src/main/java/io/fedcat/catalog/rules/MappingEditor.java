@@ -15,6 +15,7 @@ import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.SourcePosition;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -103,13 +104,33 @@ final class MappingEditor {
         marked.add(column.id());
     }
 
+    /** In a log, gives a column that has just been added another key. It keeps its mark. */
+    void nameAdded(Column column, String name) {
+        if (source.kind() == SourceKind.LOG) {
+            requireReadable(column, name);
+            NewFieldRules.requireSetting(source, name);
+            put(column, name, false);
+        }
+    }
+
+    /** In a log, has a column read as null in the changes from before a place. */
+    void startAt(Column column, @Nullable SourcePosition start) {
+        if (source.kind() == SourceKind.LOG && start != null) {
+            byColumn.put(byColumn.find(column.id()).orElseThrow().startingAt(start));
+        }
+    }
+
+    /** Where a column begins, if another key would read the same values. */
+    Optional<SourcePosition> startOf(Column column, String key) {
+        return byColumn.find(column.id())
+                .filter(field -> field.start() != null && FormerFields.areOfOneColumn(field.name(), key))
+                .map(Field::start);
+    }
+
     /** Maps a column to a field that may hold values already. */
     void map(Column column, String name, FormatLevel level) {
         if (source.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_12)) {
-            LogField.parse(name).objection(column.type()).ifPresent(expected -> {
-                throw ErrorCode.BAD_MAPPING.exception(
-                        "expected for '%s' in '%s' %s; found '%s'", column.name(), source.name(), expected, name);
-            });
+            requireReadable(column, name);
         }
         if (source.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_18)) {
             NewFieldRules.requireSetting(source, name);
@@ -118,14 +139,25 @@ final class MappingEditor {
         if (!(name.equals("0") && source.showsAttachedTable() && level.has(FormatLevel.LEVEL_12))) {
             requireUsable(column, name);
         }
+        put(column, name, true);
+        unmark(column);
+    }
+
+    private void requireReadable(Column column, String key) {
+        LogField.parse(key).objection(column.type()).ifPresent(expected -> {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected for '%s' in '%s' %s; found '%s'", column.name(), source.name(), expected, key);
+        });
+    }
+
+    private void put(Column column, String name, boolean exposed) {
         byColumn.remove(column.id());
         if (isTaken(name)) {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected a field of its own for '%s' in '%s'; found '%s', which another column has",
                     column.name(), source.name(), name);
         }
-        byColumn.put(new Field(column.id(), name, version, true));
-        unmark(column);
+        byColumn.put(new Field(column.id(), name, version, exposed));
     }
 
     /**

@@ -27,7 +27,14 @@ import picocli.CommandLine.Parameters;
 abstract class KeptRowsCommands extends CatalogCommand {
     /** What {@code --json} prints of an export. */
     record Exported(
-            TableName table, long rows, long missing, long other, long deleted, Map<String, String> unreadable) {}
+            TableName table,
+            long rows,
+            long missing,
+            long unsure,
+            long other,
+            long deleted,
+            Map<String, String> unreadable,
+            List<String> doubts) {}
 
     /** What {@code --json} prints of a discard. */
     record Kept(TableName table, List<String> kept, boolean discarded) {}
@@ -74,21 +81,34 @@ abstract class KeptRowsCommands extends CatalogCommand {
         }
         print(
                 new Exported(
-                        table, export.rows(), export.missing(), export.other(), export.deleted(), export.unreadable()),
+                        table,
+                        export.rows(),
+                        export.missing(),
+                        export.unsure(),
+                        export.other(),
+                        export.deleted(),
+                        export.unreadable(),
+                        export.doubts()),
                 """
                 Exported %s to %s.
-                  missing: %d that the table lacks. Look at them, since one may have been refused, and then: fedcat ingest %s %s
+                  %s
                   other:   %d that are other versions of a row, as after a lost correction, or that the table may have. Compare them by key.
                   deleted: %d that the table shows, though they had been deleted.""".formatted(
                                 Text.count(export.rows(), "row"),
                                 directory,
-                                export.missing(),
-                                table,
-                                directory.resolve("missing"),
+                                export.isUnsure()
+                                        ? "unsure:  %d that the table seems to lack. Compare them with its rows, and ingest those that it does."
+                                                .formatted(export.unsure())
+                                        : "missing: %d that the table lacks. Look at them, since one may have been refused, and then: fedcat ingest %s %s"
+                                                .formatted(export.missing(), table, directory.resolve("missing")),
                                 export.other(),
                                 export.deleted()));
         if (!export.unreadable().isEmpty()) {
             throw ExitCode.FAILED.failure("the export lacks the rows of what cannot be read. It has all others");
+        }
+        if (export.isUnsure()) {
+            throw ExitCode.OUT_OF_REACH.failure("the export has 'unsure' in place of 'missing', because "
+                    + String.join(", and because ", export.doubts()));
         }
     }
 
@@ -109,9 +129,14 @@ abstract class KeptRowsCommands extends CatalogCommand {
                             description = "A file or SQL table that 'backup export' cannot read.")
                     @Nullable
                     Set<String> unreadable,
+            @Option(
+                            names = "--give-up-unsure",
+                            description = "Also if 'backup export' cannot tell which rows are missing.")
+                    boolean unsure,
             @Mixin LocationsOption locations)
             throws IOException {
-        TableRecovery.GiveUp agreed = new TableRecovery.GiveUp(rows, unreadable == null ? Set.of() : unreadable);
+        TableRecovery.GiveUp agreed =
+                new TableRecovery.GiveUp(rows, unreadable == null ? Set.of() : unreadable, unsure);
         TableRecovery.Kept kept = take(table, locations, recovery -> yes ? recovery.discard(agreed) : recovery.kept());
         if (kept.awaitsHorizon()) {
             note("the stores of a dropped table are listed only once no cut of it is pinned. Run this again then");

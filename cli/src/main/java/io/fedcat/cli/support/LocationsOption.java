@@ -5,6 +5,7 @@ import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.error.StoreException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,6 +24,11 @@ public final class LocationsOption {
     /** This process's settings with the list, which a secured catalog needs. */
     public StoreSettings storeSettings(ClientOptions catalog) {
         return StoreSettings.ofThisProcess().confinedTo(list(catalog));
+    }
+
+    /** The same, for a command that can do without the list. */
+    public Optional<StoreSettings> storeSettingsIfGiven(ClientOptions catalog) {
+        return entries == null ? Optional.empty() : Optional.of(storeSettings(catalog));
     }
 
     private AllowedLocations list(ClientOptions catalog) {

@@ -2,7 +2,6 @@ package io.fedcat.cli.table;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.model.FormatLevel;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
@@ -49,24 +48,6 @@ final class MappingWarnings {
             }
         }
         return warnings;
-    }
-
-    /** Warns if a column that has just been added may have a dropped one's key, of which the catalog keeps no trace below format level 15. */
-    static List<String> ofForgottenKeys(Table table, String name, FormatLevel level) {
-        Column column = table.schema().column(name);
-        int place = table.schema().columns().indexOf(column);
-        // Ids count from 1 in the columns' order, so a drop leaves a gap.
-        boolean followsADrop = column.id() > place + 1;
-        return table.sources().stream()
-                .filter(log -> followsADrop
-                        && !level.has(FormatLevel.LEVEL_15)
-                        && log.kind() == SourceKind.LOG
-                        && log.mapping().get(place).name().equals(column.name()))
-                .map(log ->
-                        ("the table has dropped a column, and below format level 15 its key is not remembered. If that was '%s' in '%s', records"
-                                        + " that are not published yet show its values in the new column. Then give that another key with 'schema remap-column'")
-                                .formatted(column.name(), log.name()))
-                .toList();
     }
 
     /** Warns if a column is null in a sample of one source's rows, as it is when its field is misspelt or absent. */

@@ -6,6 +6,7 @@ import io.fedcat.cli.support.Failures;
 import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
@@ -17,17 +18,16 @@ import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.ingest.EarlierChanges;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,50 +61,35 @@ public final class SchemaCommand extends CatalogCommand {
                             description =
                                     "Give it a key in logs that no record has, which keeps cuts small. Producers must look it up.")
                     boolean uniqueField,
+            @Option(
+                            names = "--field",
+                            paramLabel = "KEY",
+                            description =
+                                    "Its key or dotted path in the logs. Default: its name, unless another column has had that.")
+                    @Nullable
+                    String field,
+            @Mixin SinceOption since,
             @Mixin NoticeOption notice,
             @Mixin LocationsOption locations) {
-        if (!uniqueField) {
-            publishDroppedValues(table, column, locations);
-        }
-        alter(table, notice, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
+        SchemaEdit.Add add = new SchemaEdit.Add(column, type, uniqueField, 0, field, since.position());
+        alter(table, notice, present -> checkedAgainstTheLevel(present, add), "Added " + column, settingsOf(locations));
         warn(table, altered -> MappingWarnings.ofName(altered, column));
-        warn(
-                table,
-                altered -> MappingWarnings.ofForgottenKeys(
-                        altered, column, catalog().clock().join().level()));
     }
 
-    /** For a drop that could not publish the changes before it, and for a remap, which does not. */
-    private void publishDroppedValues(TableName name, String column, LocationsOption locations) {
-        Table table = catalog().cut(name).join().table();
-        Optional<Instant> droppedAt = table.schema().recordFormat() == Upsert.Format.DEBEZIUM
-                ? EarlierChanges.lastDropOf(catalog(), table, column)
-                : Optional.empty();
-        if (droppedAt.isEmpty()) {
-            return;
+    /** Below these levels, the catalog could give the column a dropped one's field. */
+    private SchemaEdit checkedAgainstTheLevel(Table table, SchemaEdit.Add add) {
+        if (!add.uniqueField() && table.sources().stream().anyMatch(source -> source.kind() == SourceKind.LOG)) {
+            catalog()
+                    .clock()
+                    .join()
+                    .level()
+                    .require(
+                            table.schema().recordFormat() == Upsert.Format.DEBEZIUM
+                                    ? FormatLevel.LEVEL_18
+                                    : FormatLevel.LEVEL_15,
+                            "telling the field of '%s' from a dropped column's".formatted(add.column()));
         }
-        boolean hasSome = false;
-        try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
-            hasSome = EarlierChanges.precedeADrop(stores, table, droppedAt.get());
-            if (hasSome) {
-                publishAll(stores, table);
-            }
-        } catch (RuntimeException e) {
-            String why = Failures.expected(e).orElseThrow(() -> e).getMessage();
-            if (hasSome) {
-                throw ExitCode.REFUSED.failure(
-                        "expected the changes of the former column '%s' to be published, or the new column would show their values. Nothing was changed: %s"
-                                .formatted(column, why));
-            }
-            note(
-                    "warning: if changes of the former column of that name are not published yet, it shows their values. Could not look: "
-                            + why);
-        }
-    }
-
-    private void publishAll(Stores stores, Table table) {
-        EarlierChanges.publish(
-                WorkerContext.of(catalog(), stores, table.name(), user()).withListener(event -> {}), table);
+        return add;
     }
 
     @Command(name = "add-field", description = "Add a field to a struct inside a column.")
@@ -172,19 +157,12 @@ public final class SchemaCommand extends CatalogCommand {
             @Parameters(paramLabel = "TABLE") TableName table,
             @Parameters(paramLabel = "NAME") String column,
             @Mixin LocationsOption locations) {
-        alter(table, new SchemaEdit.Drop(column), "Dropped " + column);
-        try {
-            Table altered = catalog().cut(table).join().table();
-            if (altered.schema().recordFormat() == Upsert.Format.DEBEZIUM) {
-                try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
-                    publishAll(stores, altered);
-                }
-            }
-        } catch (RuntimeException e) {
-            note(
-                    "warning: the drop is saved. Add no column of that name until the earlier changes are published, or it shows their values: "
-                            + Failures.expected(e).orElseThrow(() -> e).getMessage());
-        }
+        alter(
+                table,
+                new NoticeOption(),
+                present -> new SchemaEdit.Drop(column),
+                "Dropped " + column,
+                settingsOf(locations));
     }
 
     @Command(name = "widen-column", description = "Widen int to long, float to double, or a decimal to more digits.")
@@ -206,11 +184,12 @@ public final class SchemaCommand extends CatalogCommand {
                             paramLabel = "FIELD",
                             description = "A log's key or dotted path, a row store's column, or a file's field id.")
                     String field,
+            @Mixin SinceOption since,
             @Mixin NoticeOption notice) {
         alter(
                 table,
                 notice,
-                new SchemaEdit.Remap(column, source, field),
+                new SchemaEdit.Remap(column, source, field, since.position()),
                 "Mapped %s to %s of %s".formatted(column, field, source));
         warn(table, altered -> MappingWarnings.ofValues(altered, column, source));
     }
@@ -224,10 +203,18 @@ public final class SchemaCommand extends CatalogCommand {
     }
 
     private void alter(TableName name, NoticeOption notice, Function<Table, SchemaEdit> edit, String done) {
-        Outcome.Saved<Receipt.Committed> saved =
-                saved(new TableEditor(catalog(), user(), personalStoreSettings(), notice)
-                        .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit.apply(table)))));
-        NamePlating.post(catalog(), personalStoreSettings(), name);
+        alter(name, notice, edit, done, personalStoreSettings());
+    }
+
+    private StoreSettings settingsOf(LocationsOption locations) {
+        return locations.storeSettingsIfGiven(clientOptions()).orElseGet(this::personalStoreSettings);
+    }
+
+    private void alter(
+            TableName name, NoticeOption notice, Function<Table, SchemaEdit> edit, String done, StoreSettings stores) {
+        Outcome.Saved<Receipt.Committed> saved = saved(new TableEditor(catalog(), user(), stores, notice)
+                .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit.apply(table)))));
+        NamePlating.post(catalog(), stores, name);
         print(saved, done + " at version " + saved.receipt().version() + ".");
     }
 

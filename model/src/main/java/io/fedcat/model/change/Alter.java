@@ -49,7 +49,12 @@ public record Alter(
 
     private static FormatLevel levelOf(SchemaEdit edit) {
         if (edit instanceof SchemaEdit.Add add) {
-            return add.type().level();
+            return add.field() != null || add.since() != null
+                    ? FormatLevel.LEVEL_18
+                    : add.type().level();
+        }
+        if (edit instanceof SchemaEdit.Remap remap && remap.since() != null) {
+            return FormatLevel.LEVEL_18;
         }
         return edit instanceof SchemaEdit.Widen widen ? widen.type().level() : FormatLevel.OLDEST;
     }

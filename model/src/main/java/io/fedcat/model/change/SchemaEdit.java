@@ -4,10 +4,13 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourcePosition;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One step of an {@link Alter}. It names its column as the steps before it have left the schema. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
@@ -32,16 +35,33 @@ public sealed interface SchemaEdit {
      *     frequent adds to logs of thousands of lanes. See journal/decisions/added-columns.md.
      * @param salt 0, so that the catalog derives it from the request's id; or a random number, if the sender must know the key
      *     without reading a cut
+     * @param field its key in the logs, if the catalog is not to choose one
+     * @param since for Debezium, which sends a column only under its name: a place in the source after the last change that had
+     *     another column's value in that field
      */
     record Add(
             String column,
             ColumnType type,
             @Omittable boolean uniqueField,
-            @Omittable long salt) implements SchemaEdit {
+            @Omittable long salt,
+            @Omittable @Nullable String field,
+            @Omittable @Nullable SourcePosition since)
+            implements SchemaEdit {
         private static final Pattern UNIQUE = Pattern.compile("__v(\\d{1,19})_\\p{XDigit}{1,16}$");
 
         public Add {
             Limits.identifier("a column name", column);
+            if (field != null) {
+                Limits.text("a field", field);
+            }
+            if (uniqueField && (field != null || since != null)) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected a unique field for '%s', or one with a name or a position; found both", column);
+            }
+        }
+
+        public Add(String column, ColumnType type, boolean uniqueField, long salt) {
+            this(column, type, uniqueField, salt, null, null);
         }
 
         public Add(String column, ColumnType type) {
@@ -96,12 +116,24 @@ public sealed interface SchemaEdit {
         }
     }
 
-    /** Reads a column from another field of one source, at every position. Work in flight on that source is refused. */
-    record Remap(String column, String source, String field) implements SchemaEdit {
+    /**
+     * Reads a column from another field of one source, at every position. Work in flight on that source is refused.
+     *
+     * @param since as for an {@link Add}. Without it, a field that keeps its path keeps its position.
+     */
+    record Remap(
+            String column,
+            String source,
+            String field,
+            @Omittable @Nullable SourcePosition since) implements SchemaEdit {
         public Remap {
             Limits.identifier("a column name", column);
             Limits.identifier("a source name", source);
             Limits.text("a field", field);
+        }
+
+        public Remap(String column, String source, String field) {
+            this(column, source, field, null);
         }
     }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     floats, so readers go on rounding them. It is removed by an alter once those records have left the log.
  * @param keptFrom absent unless the field was last set by a widening, or by attaching its log again. Neither chooses a name, so
  *     this tells when and how the name was chosen.
+ * @param start absent unless Debezium has sent another column in this field. A change from before it reads as null there.
  */
 public record Field(
         int column,
@@ -25,7 +26,8 @@ public record Field(
         long since,
         boolean exposed,
         @Omittable LaneVector floatBelow,
-        @Omittable @Nullable Choice keptFrom) {
+        @Omittable @Nullable Choice keptFrom,
+        @Omittable @Nullable SourcePosition start) {
     public static final Packing<Field> PACKING = new FieldPacking();
 
     /** The {@code since} and {@code exposed} that a field had when it got its name. */
@@ -33,7 +35,7 @@ public record Field(
 
     /** A field whose records are all read as their column's type. */
     public Field(int column, String name, long since, boolean exposed) {
-        this(column, name, since, exposed, LaneVector.EMPTY, null);
+        this(column, name, since, exposed, LaneVector.EMPTY, null, null);
     }
 
     public Choice choice() {
@@ -42,11 +44,15 @@ public record Field(
 
     /** The field as a later schema sets it, with no new choice of its name. */
     public Field keptIn(long schemaId) {
-        return new Field(column, name, schemaId, true, floatBelow, choice());
+        return new Field(column, name, schemaId, true, floatBelow, choice(), start);
     }
 
     public Field withFloatBelow(LaneVector mark) {
-        return new Field(column, name, since, exposed, mark, keptFrom);
+        return new Field(column, name, since, exposed, mark, keptFrom, start);
+    }
+
+    public Field startingAt(@Nullable SourcePosition first) {
+        return new Field(column, name, since, exposed, floatBelow, keptFrom, first);
     }
 
     /** Whether the record at a position of a log was published while the column was a float. */

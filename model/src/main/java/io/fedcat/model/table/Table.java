@@ -51,7 +51,9 @@ public record Table(
             }
         }
         Upsert upsert = schema.upsert();
-        if ((upsert != null && upsert.nulls() != null) || sources.stream().anyMatch(Source::hasOnlyListedSums)) {
+        if ((upsert != null && upsert.nulls() != null)
+                || sources.stream().anyMatch(Source::hasOnlyListedSums)
+                || hasFieldsWithAStart()) {
             return FormatLevel.LEVEL_18;
         }
         if (schema.layout() != null) {
@@ -65,6 +67,13 @@ public record Table(
                         || hasFieldsBeyondPaths()
                 ? FormatLevel.LEVEL_12
                 : FormatLevel.OLDEST;
+    }
+
+    private boolean hasFieldsWithAStart() {
+        return schema.recordFormat() == Upsert.Format.DEBEZIUM
+                && sources.stream()
+                        .flatMap(source -> source.mapping().stream())
+                        .anyMatch(field -> field.start() != null);
     }
 
     /** Whether each cut shows at most one row for each key. See {@link io.fedcat.model.schema.Upsert}. */

@@ -227,6 +227,7 @@ final class ApiLoop extends VerticleBase {
             if (tag != null && !exchange.isFromStranger()) {
                 exchange.request().response().putHeader(Headers.CATALOG, tag.toString());
             }
+            exchange.requireSupportedClient();
             if (exchange.request().headers().contains(Headers.NODES) && !exchange.isFromStranger()) {
                 // Only a client of an earlier release does this. It would go from node to node, whatever their
                 // catalogs.

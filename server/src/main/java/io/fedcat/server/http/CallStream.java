@@ -105,8 +105,6 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             throw ErrorCode.MALFORMED.exception(
                     "expected the headers Connection: upgrade and Upgrade: %s; found others", Frames.PROTOCOL);
         }
-        // A malformed level must be refused while this is still HTTP.
-        var unused = exchange.clientLevel();
         request.response()
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
                 .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);

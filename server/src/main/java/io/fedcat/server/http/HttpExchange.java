@@ -110,6 +110,13 @@ final class HttpExchange implements RouteParameters {
         return named == null ? FormatLevel.OLDEST : FormatLevel.of(parseNumber("Fedcat-Level", named));
     }
 
+    /** One that names no level, such as curl, is refused only what it would misread. */
+    void requireSupportedClient() {
+        if (request.headers().contains(Headers.LEVEL)) {
+            clientLevel().requireOfClient(FormatLevel.OLDEST_CLIENT, "any request");
+        }
+    }
+
     /** The level for replies on which only fedcat's own earlier clients would fail. A tool such as curl sends neither header. */
     FormatLevel parserLevel() {
         return request.getHeader(Headers.LEVEL) == null && request.getHeader(Headers.CATALOG) == null

@@ -210,6 +210,9 @@ public interface FileStore extends Store {
      */
     Set<Long> foldedNamesakes(LongPredicate tableIds);
 
+    /** Those of some tables that have data files at this location, under this source's name, but no name plate and no snapshot. It lists as much. */
+    Set<Long> namelessTables(LongPredicate tableIds);
+
     /** By their fields, as the last snapshot or the last data file has them, whichever is newer. It is for a table that no catalog has. */
     Map<Integer, String> lastColumnNames();
 

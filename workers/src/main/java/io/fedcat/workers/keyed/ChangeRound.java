@@ -1,12 +1,9 @@
 package io.fedcat.workers.keyed;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.ChangeRecords;
@@ -61,22 +58,6 @@ public record ChangeRound(
                 batch -> IntStream.range(0, batch.size())
                         .filter(row -> origins.contains(batch.origin(row)))
                         .forEach(row -> action.accept(batch, row)));
-    }
-
-    /** Reads as much of some ranges as the log still has, and passes over the records that it cannot decode. */
-    void readPublished(List<LaneRange> wanted, ChangeRecords as, Consumer<Batch> action) {
-        LogStore store = stores.log(table, log);
-        LaneVector floor = store.floor(log.lanes().count());
-        List<LaneRange> held = wanted.stream()
-                .filter(range -> range.to() > Math.max(floor.get(range.lane()), range.from()))
-                .map(range -> range.onFrom(Math.max(floor.get(range.lane()), range.from())))
-                .toList();
-        Projection columns = as.decoded().asking((lane, position, why, raw) -> true);
-        try {
-            drain(BatchReader.concat(held, range -> store.batches(range, columns)), action);
-        } catch (MissingDataException trimmedMeanwhile) {
-            // The caller must do without the rest, as without those below the floor.
-        }
     }
 
     /** Goes through all its {@link #records}. */

@@ -152,20 +152,6 @@ final class Completions {
                 new Partial(key, record, values, new BitSet(), new ArrayList<>(), new BitSet(), null, false));
     }
 
-    /** For a record that is its key's row, but for some columns that must be null. */
-    void empty(Key key, Version record, List<@Nullable Object> values, BitSet columns) {
-        List<@Nullable Object> kept = new ArrayList<>(values);
-        columns.stream().forEach(column -> kept.set(column, null));
-        Partial own = partials.get(record.origin());
-        add(key, record, kept);
-        if (own != null) {
-            own.leftOut.andNot(columns);
-            partials.put(
-                    record.origin(),
-                    new Partial(key, record, kept, own.leftOut, own.literals, own.nulls, own.base, own.isRenamed));
-        }
-    }
-
     /** A change of key is a delete and an insert at one place in PostgreSQL's log. */
     void delete(Key key, Version record, @Nullable Version before, boolean changesAKey) {
         Order order = record.order();

@@ -48,7 +48,6 @@ public final class KeyIndex implements AutoCloseable {
     /** The cut all of whose live rows it has. */
     private @Nullable Table seen;
 
-    private @Nullable UntoldRows untold;
     private KeyMemory.Share share;
     private long refusedBytes;
     private long refusedAtNanos;
@@ -73,7 +72,6 @@ public final class KeyIndex implements AutoCloseable {
     @Override
     public void close() {
         seen = null;
-        untold = null;
         dead = DeadSet.NONE;
         rows = new KeyMap(0);
         graves = new GraveMap(new KeyMap(0));
@@ -137,14 +135,6 @@ public final class KeyIndex implements AutoCloseable {
     void prefetch(List<Key> keys) {
         rows.prefetch(keys);
         graves.versions().prefetch(keys);
-    }
-
-    /** The first call finds them. */
-    UntoldRows untoldRows(ChangeRound round) {
-        if (untold == null) {
-            untold = new UntoldRows(round, this);
-        }
-        return untold;
     }
 
     DeadSet dead() {

@@ -5,7 +5,6 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Author;
-import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.bad.Undecodable;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  * position that holds no winning row. One thread may use it.
  */
 public final class Resolution {
+    private static final String PERHAPS_NO_STATEMENTS =
+            "expected to tell whether a statement wrote the row that this snapshot's would replace; found a table from before format level 18,"
+                    + " in which a completed record may look the same. If it is set aside, the table keeps its row: update the source's to replace that";
+
     private static final String PERHAPS_A_REPLAY =
             "expected an order above all that its key has had; found a null, a delete's, one below a truncation or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
     private static final String NOT_BY_LSN =
@@ -69,6 +73,7 @@ public final class Resolution {
     private final DoubledKeys doubled;
     private final Completions completions;
     private final Repeats repeats;
+    private final BooleanSupplier isInherited;
     private final RecordsInDoubt doubts;
     private final Defaults defaults;
 
@@ -88,7 +93,9 @@ public final class Resolution {
             Fingerprints values,
             KeyMoves moves,
             Map<Integer, Long> unreadBelow,
-            boolean acceptsDoubts) {
+            boolean acceptsDoubts,
+            BooleanSupplier isInherited) {
+        this.isInherited = isInherited;
         Schema schema = round.table().schema();
         this.round = round;
         this.format = round.format();
@@ -107,7 +114,7 @@ public final class Resolution {
         this.held = new HeldRows(states, round.log().lanes().count());
         this.displaced = new DisplacedRows(round.log().name(), states, values, completions, held);
         this.doubled = new DoubledKeys(states, values, moves, displaced, held, doubts);
-        this.repeats = new Repeats(round, index, states, completions);
+        this.repeats = new Repeats(round, index, states);
     }
 
     /**
@@ -115,19 +122,25 @@ public final class Resolution {
      *
      * @param index is brought to the round's cut, and then only read
      * @param unreadBelow as {@link StoppedLanes#unreadBelow}
+     * @param isInherited see {@link io.fedcat.model.report.Clock#isInherited}
      * @throws StoreException a {@link io.fedcat.stores.error.RecordFailure}, if a record stops its lane
      */
-    public static Resolution of(ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow) {
-        return of(round, index, unreadBelow, false);
+    public static Resolution of(
+            ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow, BooleanSupplier isInherited) {
+        return of(round, index, unreadBelow, false, isInherited);
     }
 
     /** A salvage cannot wait, so it sets the {@link RecordsInDoubt} aside. */
     public static Resolution ofSalvage(ChangeRound round, KeyIndex index) {
-        return of(round, index, Map.of(), true);
+        return of(round, index, Map.of(), true, () -> false);
     }
 
     private static Resolution of(
-            ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow, boolean acceptsDoubts) {
+            ChangeRound round,
+            KeyIndex index,
+            Map<Integer, Long> unreadBelow,
+            boolean acceptsDoubts,
+            BooleanSupplier isInherited) {
         index.follow(round.table());
         boolean completes = round.table().schema().recordFormat() == Upsert.Format.DEBEZIUM;
         Map<Origin, String> refused = new HashMap<>();
@@ -136,7 +149,8 @@ public final class Resolution {
         while (true) {
             DeadSet known = completes ? round.refusals().misfits() : DeadSet.NONE;
             Map<Integer, Queue<Misfit>> misfits = keysOf(round, known);
-            Resolution resolution = new Resolution(round, index, refused, values, moves, unreadBelow, acceptsDoubts);
+            Resolution resolution =
+                    new Resolution(round, index, refused, values, moves, unreadBelow, acceptsDoubts, isInherited);
             round.ranges()
                     .forEach(range -> resolution.add(range, misfits.getOrDefault(range.lane(), new ArrayDeque<>())));
             if (values.read() || (completes && round.refusals().misfits().size() > known.size())) {
@@ -284,8 +298,7 @@ public final class Resolution {
         if (truncations.outdate(change)) {
             verdict = truncations.mayFollow(change) ? Precedence.Verdict.OUTDATED : Precedence.Verdict.IN_DOUBT;
         } else if (verdict == null || !goByArrival(change, Order.NONE, live)) {
-            verdict =
-                    judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs);
+            verdict = judge(key, change, live, sentAtMs);
         } else if (verdict == Precedence.Verdict.IN_DOUBT) {
             inDoubt.put(record.origin(), PERHAPS_OVERTAKEN);
             return false;
@@ -293,12 +306,14 @@ public final class Resolution {
         switch (verdict) {
             case OUTDATED -> outdated++;
             case IN_DOUBT -> {
-                if (op == ChangeOp.READ
-                        && live != null
-                        && live.origin().author() == Author.STATEMENT
-                        && format.readsOnlyTheRow()
-                        && values.areEqual(key, live.origin(), record.origin())) {
+                Origin edited =
+                        op == ChangeOp.READ && live != null && live.origin().author() == Author.STATEMENT
+                                ? live.origin()
+                                : null;
+                if (edited != null && format.readsOnlyTheRow() && values.areEqual(key, edited, record.origin())) {
                     outdated++;
+                } else if (edited != null && isInherited.getAsBoolean()) {
+                    doubts.add(record.origin(), PERHAPS_NO_STATEMENTS);
                 } else {
                     inDoubt.put(record.origin(), PERHAPS_A_REPLAY);
                 }
@@ -324,22 +339,6 @@ public final class Resolution {
             }
         }
         return false;
-    }
-
-    /** The row that a snapshot's would replace, as a record's if it only seems to be a statement's. */
-    private @Nullable Version withItsAuthor(@Nullable Version live, Precedence.Change snapshot, Batch batch, int row) {
-        return live != null
-                        && live.origin().author() == Author.STATEMENT
-                        && live.order().isKnown()
-                        && !live.order().isAbove(snapshot.after())
-                        && index.untoldRows(round).undoesNoStatement(live.origin(), batch, row)
-                ? new Version(
-                        new Origin(
-                                Edits.SOURCE,
-                                Author.RECORD.lane(),
-                                live.origin().position()),
-                        live.order())
-                : live;
     }
 
     private Precedence.Verdict judge(Key key, Precedence.Change change, @Nullable Version live, long sentAtMs) {

@@ -2,6 +2,7 @@ package io.fedcat.workers.publish;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.client.Blocking;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
@@ -64,6 +65,7 @@ final class Resolver {
     private record Stop(String advice, long schemaId, long atNanos) {}
 
     private final WorkerContext context;
+    private @Nullable Inheritance inheritance;
     private final Segments segments;
     private final Map<Integer, Stop> stops = new ConcurrentSkipListMap<>();
 
@@ -201,7 +203,8 @@ final class Resolver {
                             changes::read,
                             attempt.refusals),
                     keys,
-                    backlogs.unreadBelow());
+                    backlogs.unreadBelow(),
+                    () -> isInherited(table));
             DeadSet setAside = attempt.bad
                     .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));
@@ -243,4 +246,15 @@ final class Resolver {
     private static long positions(List<LaneRange> ranges) {
         return ranges.stream().mapToLong(LaneRange::length).sum();
     }
+
+    private boolean isInherited(Table table) {
+        if (inheritance == null || inheritance.tableId != table.id()) {
+            inheritance = new Inheritance(
+                    table.id(), Blocking.await(context.client().clock()).isInherited(table));
+        }
+        return inheritance.isInherited;
+    }
+
+    /** It never changes for one table. */
+    private record Inheritance(long tableId, boolean isInherited) {}
 }

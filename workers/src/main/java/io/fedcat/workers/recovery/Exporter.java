@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -54,8 +53,8 @@ final class Exporter {
                 .toList();
     }
 
-    /** @param mayHaveBeenDiscarded see {@link UnnotedDiscard} */
-    Export write(Path directory, boolean mayHaveBeenDiscarded) throws IOException {
+    /** @param doubts see {@link UnknownPast} */
+    Export write(Path directory, List<String> doubts) throws IOException {
         if (!Disk.list(directory).isEmpty()) {
             throw new RecoveryRefusedException(
                     "expected %s to be new or empty, so that two exports are not mixed; found files in it"
@@ -81,18 +80,9 @@ final class Exporter {
                 // An edit kills the row that it updates too, which only the key can show.
                 boolean mayBeReplaced =
                         verdict == Verdict.DELETED && copy.kind() == RowCopy.Kind.SHOWN && !keys.isEmpty();
-                boolean isKnownByItsValues = keys.isEmpty()
-                        && copy.kind() == RowCopy.Kind.KEPT
-                        && sources.contains(copy.origin().source())
-                        && mayHaveBeenDiscarded;
                 if (verdict != Verdict.MISSING && !mayBeReplaced) {
                     (verdict == Verdict.DELETED ? deleted : other).add(copy);
-                    if (isKnownByItsValues && comparison.hasDied(copy) != Histories.Answer.NO) {
-                        // It may be a discarded row that was ingested, and then deleted or updated.
-                        lacking.add(copy.in(keyOf(copy.values(), all)).as(RowCopy.Kind.SHOWN));
-                    }
                 } else if (keys.isEmpty()
-                        && !isKnownByItsValues
                         && (compared.isEmpty() || !copy.isOfAnEdit() || comparison.isUnproved(copy))) {
                     boolean isKnown = copy.isOfAnEdit()
                             ? !comparison.isUnproved(copy)
@@ -119,9 +109,12 @@ final class Exporter {
             }
             revived.forEach(other::add);
             // The last to appear, since a script may ingest it without looking at the others.
-            long others = write(directory, Verdict.OTHER, other);
-            long deletions = write(directory, Verdict.DELETED, deleted);
-            return new Export(write(directory, Verdict.MISSING, missing), others, deletions, comparison.unreadable());
+            long others = write(directory, "other", other);
+            long deletions = write(directory, "deleted", deleted);
+            boolean isSure = doubts.isEmpty();
+            long lacked = write(directory, isSure ? "missing" : "unsure", missing);
+            return new Export(
+                    isSure ? lacked : 0, isSure ? 0 : lacked, others, deletions, comparison.unreadable(), doubts);
         }
     }
 
@@ -224,8 +217,7 @@ final class Exporter {
     }
 
     /** A directory gets its name once it is whole, so that an export that was cut short cannot pass for a smaller one. */
-    private long write(Path directory, Verdict verdict, Spill copies) throws IOException {
-        String name = verdict.name().toLowerCase(Locale.ROOT);
+    private long write(Path directory, String name, Spill copies) throws IOException {
         Path draft = Files.createDirectory(directory.resolve("unfinished-" + name));
         List<Integer> places = comparison.columns().exported();
         List<Column> values = IntStream.range(0, places.size())

@@ -47,6 +47,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,6 +66,7 @@ final class KeptData implements AutoCloseable {
     private final List<Place> places = new ArrayList<>();
     private final long restoredAt;
     private final Set<Long> lostNamesakes = new HashSet<>();
+    private final Set<Long> lostWithoutPlates = new TreeSet<>();
 
     /** The former locations of their file stores that may be another catalog's. */
     private final Set<Source> doubtful = new LinkedHashSet<>();
@@ -191,11 +193,13 @@ final class KeptData implements AutoCloseable {
                         || restores.stream()
                                 .anyMatch(restore -> id < restore.version() && restore.version() < present.id()));
         plates.putAll(stores.namePlatesAround(present));
-        plates.putAll(withoutPlates.before(
+        Map<Long, NamePlates.Plate> madeUp = withoutPlates.before(
                 present,
                 wasLost.or(id -> id < restoredAt && id != present.id() && known.contains(id))
                         .and(id -> plates.values().stream().noneMatch(plate -> plate.tableId() == id)),
-                stores));
+                stores);
+        plates.putAll(madeUp);
+        madeUp.values().stream().mapToLong(NamePlates.Plate::tableId).forEach(lostWithoutPlates::add);
         for (long lost : plates.values().stream()
                 .map(NamePlates.Plate::tableId)
                 .distinct()
@@ -267,6 +271,16 @@ final class KeptData implements AutoCloseable {
     /** The ids of the tables of this name that restores have lost. */
     Set<Long> lostNamesakes() {
         return lostNamesakes;
+    }
+
+    /** Those of them whose columns' names come from their files. */
+    Set<Long> lostWithoutPlates() {
+        return lostWithoutPlates;
+    }
+
+    /** The version with which the catalog's last restore began, or 0. */
+    long restoredAt() {
+        return restoredAt;
     }
 
     /** Whether a store that the table no longer has holds what an earlier catalog wrote, and no restore's check has marked that as kept. */

@@ -106,9 +106,8 @@ public final class Salvage {
      */
     public Map<String, Long> run(boolean keepLastWrite) {
         if (isNeeded() && whole.wasSalvagedBefore(losses.table())) {
-            unnotedDiscard().noteIfAny();
+            new EarlierDiscards(context.stores(), losses.table()).noteIfAny();
         }
-        long lostRows = unnotedDiscard().rowsLostSince().isPresent() ? losses.rows(context.stores()) : 0;
         if (replacesDeadFiles) {
             whole.replaceDeadFiles(losses);
         }
@@ -122,14 +121,9 @@ public final class Salvage {
                     .forEach(lane ->
                             givenUp.merge(store.source(), store.salvager().salvage(lane, keepLastWrite), Long::sum));
         }
-        unnotedDiscard().noteLoss(givenUp.values().stream().reduce(lostRows, Long::sum));
         if (!replacesDeadFiles) {
             losses.requireDeadFiles();
         }
         return givenUp;
-    }
-
-    private UnnotedDiscard unnotedDiscard() {
-        return new UnnotedDiscard(context.stores(), losses.table());
     }
 }

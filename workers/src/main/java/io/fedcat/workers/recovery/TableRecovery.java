@@ -7,12 +7,10 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.event.Step;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +27,17 @@ public final class TableRecovery {
      *
      * @param rows exactly as many as an export has
      * @param unreadable the names of what an export cannot read
+     * @param unsure also if the export is {@linkplain Export#doubts unsure}
      */
-    public record GiveUp(long rows, Set<String> unreadable) {
+    public record GiveUp(long rows, Set<String> unreadable, boolean unsure) {
         public static final GiveUp NOTHING = new GiveUp(0, Set.of());
 
+        public GiveUp(long rows, Set<String> unreadable) {
+            this(rows, unreadable, false);
+        }
+
         public static GiveUp allOf(Export export) {
-            return new GiveUp(export.rows(), export.unreadable().keySet());
+            return new GiveUp(export.rows(), export.unreadable().keySet(), export.isUnsure());
         }
     }
 
@@ -92,25 +95,10 @@ public final class TableRecovery {
                         "expected ids from before a restore, after which %s was created with a row or file store; found %s"
                                 .formatted(context.table(), lostIds));
             }
-            return new Exporter(data, new Comparison(data)).write(directory, hasMoreThanWasLost(data));
+            return new Exporter(data, new Comparison(data)).write(directory, UnknownPast.of(context, data));
         } catch (MissingDataException e) {
             throw unreadable("exported", String.valueOf(e.getMessage()));
         }
-    }
-
-    private boolean hasMoreThanWasLost(KeptData data) throws IOException {
-        OptionalLong lost = data.table()
-                .map(table -> new UnnotedDiscard(data.stores(), table).rowsLostSince())
-                .orElse(OptionalLong.empty());
-        if (lost.isEmpty() || new Exporter(data, new Comparison(data)).count() <= lost.getAsLong()) {
-            return false;
-        }
-        context.report(
-                Step.WITHHELD,
-                "",
-                0,
-                "an earlier release's discard has not noted which rows it gave up. So a lost row that equals another is in 'other', though it may be missing");
-        return true;
     }
 
     /** The sources at whose locations a table of this name has left rows before a restore lost it. It changes nothing. */
@@ -153,7 +141,7 @@ public final class TableRecovery {
                 requireAgreed(data, comparison, agreed);
                 data.discard(kept, () -> {
                     comparison.noteAsDiscarded();
-                    data.table().ifPresent(table -> new UnnotedDiscard(data.stores(), table).ruleOut());
+                    data.table().ifPresent(table -> new EarlierDiscards(data.stores(), table).ruleOut());
                 });
             }
             return new Kept(kept, data.awaitsHorizon());
@@ -173,6 +161,12 @@ public final class TableRecovery {
                     ("%1$d kept rows are not in the table with the same origin and values, and may have been confirmed. To see them:"
                                     + " fedcat backup export %2$s DIR. Once you have all that you need of them, add: --give-up %1$d")
                             .formatted(rows, context.table()));
+        }
+        if (rows > 0 && !agreed.unsure()) {
+            UnknownPast.of(context, data)
+                    .forEach(doubt -> reasons.add(
+                            "the export is unsure, because %s. Once you have compared its rows with the table's, add: --give-up-unsure"
+                                    .formatted(doubt)));
         }
         comparison.unreadable().forEach((name, why) -> {
             if (!agreed.unreadable().contains(name)) {

@@ -4,15 +4,12 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.Manifest;
-import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
@@ -105,26 +102,6 @@ public record Losses(
 
     public boolean isEmpty() {
         return describe().isEmpty();
-    }
-
-    /** How many rows the lost files and records had, as far as what is left still says. */
-    public long rows(Stores stores) {
-        long rows = floors.keySet().stream()
-                .flatMap(log -> trimmed(log).stream())
-                .mapToLong(LaneRange::length)
-                .sum();
-        for (Map.Entry<String, FileRemains> left : files.entrySet()) {
-            Source source = table.source(left.getKey());
-            Snapshot snapshot = source.files().snapshot();
-            rows += source.files().manifests().stream()
-                            .mapToLong(Manifest::rows)
-                            .sum()
-                    + (snapshot == null || left.getValue().lacksSnapshot()
-                            ? 0
-                            : stores.files(table, source).count(snapshot))
-                    - left.getValue().rows();
-        }
-        return rows;
     }
 
     /** For people. */

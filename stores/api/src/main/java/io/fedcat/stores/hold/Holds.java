@@ -149,11 +149,6 @@ public final class Holds {
         permit.withdraw();
     }
 
-    /** Likewise, if the permit names a {@linkplain Board#place place} that only the original of this board can have had. */
-    public void withdrawPermitOfPlaceBelow(long lowest) {
-        permit.withdraw(place -> place > 0 && place < lowest);
-    }
-
     /** The tables, of any catalog, that hold a record below these positions. */
     public List<Holder> holdersBelow(LaneVector start) {
         return holdersOf(notes.read(note ->

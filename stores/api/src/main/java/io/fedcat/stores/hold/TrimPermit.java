@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -87,15 +86,7 @@ record TrimPermit(Board board) {
         if (isImpliedBy(board.read().keySet())) {
             board.post(WITHDRAWN + UUID.randomUUID(), naming(0));
         }
-        withdraw(anyPlace -> true);
-    }
-
-    void withdraw(LongPredicate ofPlace) {
-        placesIn(board.read()).forEach((id, place) -> {
-            if (ofPlace.test(place)) {
-                board.remove(List.of(ANSWER + id, QUESTION + id));
-            }
-        });
+        placesIn(board.read()).keySet().forEach(id -> board.remove(List.of(ANSWER + id, QUESTION + id)));
     }
 
     /** By the id of each whole permit. */

@@ -52,8 +52,6 @@ public enum Mark {
     HOLDING(25),
     /** Likewise, the first whose holds still count. */
     HELD_FROM(26),
-    /** Under a column's id, how far the source had been published when it was added. */
-    ADDED_AFTER(27),
     /** As {@link #LONG_IN_OLD_KEY}, for an array that only a wide row stores apart. */
     SHORT_IN_OLD_KEY(28),
     /** A transaction's change of key has displaced a row, under the key {@link #TABLE}. */

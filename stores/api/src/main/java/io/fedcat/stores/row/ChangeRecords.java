@@ -46,7 +46,6 @@ public final class ChangeRecords {
     /** As in {@code ["24023128","24023200"]}. The first transaction of a stream has a null there. */
     private static final Pattern LAST_COMMIT = Pattern.compile("\\[(?:\"(\\d{1,18})\"|null)");
 
-    private static final Pattern MILLISECONDS = Pattern.compile("\\d{1,18}");
     private static final Pattern LSN = Pattern.compile("\"?\\d{1,18}\"?");
 
     /** The default of {@link StatedFields#SNAPSHOT}, in JSON. */
@@ -61,7 +60,6 @@ public final class ChangeRecords {
     private final Source log;
     private final boolean isDebezium;
     private final boolean isByLsn;
-    private final boolean isBySource;
     private final boolean resolves;
     private final List<Column> wanted;
     private final List<Column> columns;
@@ -79,7 +77,6 @@ public final class ChangeRecords {
 
     private final int opPlace;
     private final int sequencePlace;
-    private final int sourceTimePlace;
     private final int unusedLsnPlace;
     private final int defaultPlace;
     private final int snapshotTimePlace;
@@ -91,6 +88,7 @@ public final class ChangeRecords {
     private final int[] otherKeyPlaces;
     private final int recordKeyPlace;
     private final int timestampPlace;
+    private final FieldStarts starts;
     private final Projection decoded;
 
     ChangeRecords(Table table, Source log, List<Column> wanted, List<Field> wantedFields, boolean resolves) {
@@ -114,7 +112,6 @@ public final class ChangeRecords {
                 .filter(place ->
                         isDebezium && pathInEnvelope(wantedFields.get(place)).startsWith(SOURCE))
                 .toArray();
-        this.isBySource = positionPlaces.length > 0 && positionPlaces[0] == orderPlaces[0];
         this.isByLsn = isDebezium
                 && orderPlaces.length == 1
                 && pathInEnvelope(fields.get(orderPlaces[0])).equals(SOURCE + "lsn");
@@ -124,9 +121,6 @@ public final class ChangeRecords {
         this.deletedKeyPlaces =
                 ofEnvelopes ? IntStream.of(keyPlaces).map(this::addFromBefore).toArray() : keyPlaces;
         this.sequencePlace = ofEnvelopes ? add(ColumnType.Kind.STRING, SOURCE + "sequence") : NOWHERE;
-        this.sourceTimePlace = (ofEnvelopes && !isBySource)
-                ? add(ColumnType.Kind.STRING, "json_text(%sts_ms)".formatted(SOURCE))
-                : NOWHERE;
         this.unusedLsnPlace =
                 (ofEnvelopes && !isByLsn) ? add(ColumnType.Kind.STRING, "json_text(%slsn)".formatted(SOURCE)) : NOWHERE;
         Upsert upsert = table.schema().upsert();
@@ -149,6 +143,9 @@ public final class ChangeRecords {
                 : NOWHERE;
         this.timestampPlace =
                 resolves && log.lanes().count() > 1 ? add(ColumnType.Kind.LONG, "record_timestamp()") : NOWHERE;
+        this.starts = new FieldStarts(
+                isDebezium ? wantedFields : List.of(),
+                path -> add(ColumnType.Kind.STRING, "json_text(%s)".formatted(path)));
         this.decoded = new Projection(table, log, columns, fields, this, isDebezium);
     }
 
@@ -187,11 +184,6 @@ public final class ChangeRecords {
         return isByLsn;
     }
 
-    /** Whether the order begins with a field of {@code source}, and so rises from one key's change to another's. */
-    public boolean isBySource() {
-        return isBySource;
-    }
-
     /** Whether a column is a field of the source's row, and neither of the key nor of the order. */
     public boolean isOfTheRow(int place) {
         return Arrays.binarySearch(otherPlaces, place) >= 0
@@ -213,16 +205,6 @@ public final class ChangeRecords {
         return sequence.lookingAt()
                 ? Order.of(Long.parseLong(Objects.requireNonNullElse(sequence.group(1), "0")))
                 : Order.NONE;
-    }
-
-    /** When the source committed a streamed change, or -1. It is read only if the order is not {@linkplain #isBySource the source's}. */
-    public long committedAtMs(Batch records, int row) {
-        return sourceTimePlace != NOWHERE
-                        && op(records, row) != ChangeOp.READ
-                        && records.column(sourceTimePlace).get(row) instanceof String time
-                        && MILLISECONDS.matcher(time).matches()
-                ? Long.parseLong(time)
-                : -1;
     }
 
     /** Whether it is a record of PostgreSQL's, and the table is not {@linkplain #isByLsn ordered by its place there}. */
@@ -456,8 +438,8 @@ public final class ChangeRecords {
         return recordKeyPlace != NOWHERE;
     }
 
-    /** Before a record's values are fitted, empties those that are no data: all that a delete does not need, and placeholders. */
-    void prepare(@Nullable Object[] values, Batch.Builder batch) {
+    /** Before a record's values are fitted, empties those that are no data: all that a delete does not need, a former column's, and placeholders. */
+    void prepare(int lane, long position, @Nullable Object[] values, Batch.Builder batch) {
         boolean isTombstone = values[opPlace] == TOMBSTONE;
         if (isTombstone) {
             values[opPlace] = "d";
@@ -474,6 +456,7 @@ public final class ChangeRecords {
             }
         }
         if (isDebezium) {
+            starts.hideFormerValues(decoded, lane, position, values);
             BitSet leftOut = op == ChangeOp.READ ? new BitSet() : emptyPlaceholders(values, batch);
             if (leftOutPlace != NOWHERE) {
                 values[leftOutPlace] = leftOut.isEmpty() ? null : leftOut.toByteArray();

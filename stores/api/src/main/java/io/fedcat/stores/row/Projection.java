@@ -193,13 +193,6 @@ public final class Projection {
         return new Projection(table, log, List.of(absent), List.of(new Field(absent.id(), absent.name(), 0, true)));
     }
 
-    /** No column, but each record's timestamp, or null if it has none. */
-    public static Projection ofTimestamps(Table table, Source log) {
-        Column time = new Column(0, "record_timestamp()", ColumnType.of(ColumnType.Kind.LONG), false);
-        return new Projection(
-                table, log, List.of(time), List.of(new Field(time.id(), time.name(), 0, true)), null, true);
-    }
-
     /** No column, but the JSON of some parts of each of Debezium's envelopes. */
     public static Projection ofEnvelopes(Table table, Source log, List<String> paths) {
         return new Projection(
@@ -327,7 +320,7 @@ public final class Projection {
     /** {@linkplain #fit Fits} a log's record, and adds it to a batch. */
     public void add(int lane, long position, @Nullable Object[] values, Batch.Builder batch) {
         if (changes != null) {
-            changes.prepare(values, batch);
+            changes.prepare(lane, position, values, batch);
         }
         fit(lane, position, values);
         for (int i = 0; i < values.length; i++) {

@@ -34,7 +34,7 @@ import org.apache.iceberg.types.Types.NestedField;
 /** Finds the tables of one name at a location by the metadata that a folder has written. See {@link io.fedcat.stores.FileStore#foldedNamesakes}. */
 record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenancy) {
     Set<Long> among(LongPredicate tableIds) {
-        Map<Long, List<String>> files = metadataFiles(tableIds);
+        Map<Long, List<String>> files = filesIn("metadata", ".metadata.json", tableIds);
         files.values()
                 .removeIf(paths -> newestOf(paths.stream())
                         .filter(newest -> tenancy.table()
@@ -42,6 +42,16 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
                                 .equals(newest.properties().get(NextSnapshot.OWNER_PROPERTY)))
                         .isEmpty());
         return files.keySet();
+    }
+
+    /** See {@link io.fedcat.stores.FileStore#namelessTables}. */
+    Set<Long> nameless(LongPredicate tableIds) {
+        Set<Long> ids = filesIn("data", ".parquet", tableIds).keySet();
+        if (!ids.isEmpty()) {
+            ids.removeAll(filesIn("metadata", ".metadata.json", tableIds).keySet());
+            new IcebergNamePlates(io, layout, tenancy).ofAllNames().forEach(plate -> ids.remove(plate.tableId()));
+        }
+        return ids;
     }
 
     /** See {@link io.fedcat.stores.FileStore#lastColumnNames}. */
@@ -108,23 +118,23 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
                 .findFirst();
     }
 
-    private Map<Long, List<String>> metadataFiles(LongPredicate tableIds) {
+    private Map<Long, List<String>> filesIn(String directory, String ending, LongPredicate tableIds) {
         String homes = layout.root() + "/fedcat/";
         Pattern home = Pattern.compile(Pattern.quote(homes + tenancy.catalogId()) + "-(\\d{1,18})-"
-                + Pattern.quote(tenancy.source() + "/metadata/"));
+                + Pattern.quote(tenancy.source() + "/" + directory + "/"));
         Map<Long, List<String>> files = new TreeMap<>();
         try {
             // An object store lists all that lies below a prefix, and a disk only one directory.
             List<String> prefixes = tenancy.location().isLocal()
                     ? Disk.list(Path.of(homes)).stream()
-                            .map(directory -> directory + "/metadata/")
+                            .map(own -> own + "/" + directory + "/")
                             .filter(home.asMatchPredicate())
                             .toList()
                     : List.of(homes);
             for (String prefix : prefixes) {
                 for (FileInfo file : ConfinedFileIO.listAllBelow(io, prefix)) {
                     Matcher name = home.matcher(file.location());
-                    if (name.lookingAt() && file.location().endsWith(".metadata.json")) {
+                    if (name.lookingAt() && file.location().endsWith(ending)) {
                         files.computeIfAbsent(Long.parseLong(name.group(1)), any -> new ArrayList<>())
                                 .add(file.location());
                     }

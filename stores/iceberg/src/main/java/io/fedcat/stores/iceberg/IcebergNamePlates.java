@@ -4,11 +4,14 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.NamePlates;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -45,6 +48,32 @@ record IcebergNamePlates(SupportsPrefixOperations io, Layout layout, Tenancy ten
                         Posted::schemaId,
                         this::read,
                         (one, other) -> one.columns().isEmpty() ? other : one));
+    }
+
+    /** Those of all the catalog's tables at the location. */
+    List<Posted> ofAllNames() {
+        String all = layout.root() + "/fedcat-tables/";
+        String ours = all + tenancy.catalogId() + "-";
+        List<String> names = new ArrayList<>();
+        try {
+            // An object store lists all that lies below a prefix, and a disk only one directory.
+            List<String> prefixes = tenancy.location().isLocal()
+                    ? Disk.list(Path.of(all)).stream()
+                            .map(directory -> directory + "/")
+                            .filter(path -> path.startsWith(ours))
+                            .toList()
+                    : List.of(all);
+            for (String prefix : prefixes) {
+                ConfinedFileIO.listAllBelow(io, prefix).forEach(file -> {
+                    if (file.location().contains(ours)) {
+                        names.add(Layout.nameOf(file.location()));
+                    }
+                });
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not list " + all, e);
+        }
+        return Posted.among(names);
     }
 
     void remove() {

@@ -457,6 +457,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public Set<Long> namelessTables(LongPredicate tableIds) {
+        return attempt("list", () -> new FoldedNamesakes(io, layout, tenancy).nameless(tableIds));
+    }
+
+    @Override
     public RescuedRows rescuedRows() {
         return new RescuedFiles(io, layout);
     }

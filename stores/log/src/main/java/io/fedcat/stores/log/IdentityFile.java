@@ -51,11 +51,6 @@ record IdentityFile(Path directory) {
         return micros("unix:ctime");
     }
 
-    /** No {@link #place} of this very file is lower. */
-    long created() {
-        return Math.min(micros("creationTime"), place());
-    }
-
     private long micros(String attribute) {
         try {
             return ((FileTime) Files.getAttribute(path(), attribute, LinkOption.NOFOLLOW_LINKS))

@@ -76,21 +76,10 @@ final class LocalLog implements LogStore {
         this.proofs = new CopyProofs(holds, tenancy, this::check);
     }
 
-    /** Only earlier releases have used the log, if any has. */
+    /** Only an earlier release can have permitted such a log, and nothing tells it from a copy that lacks a reader. */
     private void checkWithoutWatermark() {
-        holds.withdrawPermitOfPlaceBelow(identityFile.created());
-        if (holds.isPermitted()
-                && watermark.isAbsent()
-                && new FileTimes(directory, identityFile.path()).areThoseOfACopy(laneDirectories())) {
+        if (holds.isPermitted() && watermark.isAbsent()) {
             holds.withdrawPermit();
-        }
-    }
-
-    private List<Path> laneDirectories() {
-        try {
-            return lanesOnDisk().stream().mapToObj(this::directoryOf).toList();
-        } catch (IOException e) {
-            throw new StoreException("could not list the lanes of the log in " + directory, e);
         }
     }
 

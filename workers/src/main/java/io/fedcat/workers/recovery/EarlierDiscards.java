@@ -12,17 +12,16 @@ import io.fedcat.stores.hold.Board;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
- * What a table without a key knows of a salvage that an earlier release discarded without noting its {@link DiscardedRows}. If an export
- * finds more rows than were lost since, some are that salvage's, and only their values can show that they were ingested again.
+ * What shows that a table without a key has been through a discard whose {@link DiscardedRows} may not all be noted. Its next export may
+ * then have rows that were ingested before.
  */
-final class UnnotedDiscard {
+final class EarlierDiscards {
     private final String prefix;
 
-    /** Begins the names of blank notes, and goes on with a number of rows that were lost since. */
+    /** Begins the name of a blank note, for a discard that left none. */
     private final String unnoted;
 
     /** The names of the discards' notes in each store that can be read. */
@@ -30,7 +29,7 @@ final class UnnotedDiscard {
 
     private boolean isSalvaged;
 
-    UnnotedDiscard(Stores stores, Table table) {
+    EarlierDiscards(Stores stores, Table table) {
         this.prefix = DiscardedRows.prefixOf(table);
         this.unnoted = prefix + "unnoted-";
         if (table.schema().columns().stream().anyMatch(Column::key)) {
@@ -55,13 +54,7 @@ final class UnnotedDiscard {
     /** For a table that was salvaged before. It must come before the next salvage, which hides whether that one was discarded. */
     void noteIfAny() {
         if (!isSalvaged && notes.values().stream().allMatch(List::isEmpty)) {
-            post(unnoted + "0-");
-        }
-    }
-
-    void noteLoss(long rows) {
-        if (rowsLostSince().isPresent()) {
-            post(unnoted + rows + "-");
+            post(unnoted);
         }
     }
 
@@ -72,18 +65,9 @@ final class UnnotedDiscard {
         }
     }
 
-    /** It is empty unless there may have been such a discard. */
-    OptionalLong rowsLostSince() {
-        return isRuledOut()
-                ? OptionalLong.empty()
-                : notes.values().stream()
-                        .filter(names -> !names.isEmpty())
-                        .mapToLong(names -> names.stream()
-                                .map(name -> name.substring(unnoted.length()).replaceFirst("-.*", ""))
-                                .filter(rows -> rows.matches("\\d{1,18}"))
-                                .mapToLong(Long::parseLong)
-                                .sum())
-                        .max();
+    /** @param isInherited if so, an earlier release may have written the notes, and left rows out */
+    boolean mayHideRows(boolean isInherited) {
+        return notes.values().stream().anyMatch(names -> !names.isEmpty()) && (isInherited || !isRuledOut());
     }
 
     private boolean isRuledOut() {
