@@ -1,5 +1,9 @@
 package io.fedcat.cli.cluster;
 
+import java.util.List;
+import io.fedcat.model.report.Clock;
+import io.fedcat.stores.Stores;
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.CommandFailure;
@@ -99,9 +103,15 @@ public final class ClusterCommand extends CatalogCommand {
                             paramLabel = "LEVEL",
                             description = "Default: the newest that this release supports.")
                     @Nullable
-                    Integer level) {
+                    Integer level,
+            @Option(names = "--formats-are-meant", description = "No log has a plain key from level 11 that looks like a format, such as json_text(note).")
+                    boolean formatsAreMeant) {
         FormatLevel wanted = level == null ? FormatLevel.NEWEST : FormatLevel.of(level);
-        FormatLevel before = catalog().clock().join().level();
+        Clock clock = catalog().clock().join();
+        if (wanted.has(FormatLevel.LEVEL_18)) {
+            requireNoSteps(clock, formatsAreMeant);
+        }
+        FormatLevel before = clock.level();
         FormatLevel after = before.has(wanted) ? before : raiseTo(wanted);
         print(
                 Map.of("level", after),
@@ -109,6 +119,15 @@ public final class ClusterCommand extends CatalogCommand {
                         ? "The catalog is at format level %s already.".formatted(after)
                         : "Raised the catalog from format level %s to %s. Take a backup now: fedcat backup create"
                                 .formatted(before, after));
+    }
+
+    private void requireNoSteps(Clock clock, boolean formatsAreMeant) {
+        try (Stores stores = new Stores(personalStoreSettings())) {
+            List<String> steps = new InheritedTables(catalog(), stores, clock, formatsAreMeant).steps();
+            if (!steps.isEmpty()) {
+                throw ExitCode.REFUSED.failure("nothing was changed, because tables from before format level 18 need these steps:\n  " + String.join("\n  ", steps));
+            }
+        }
     }
 
     private FormatLevel raiseTo(FormatLevel wanted) {

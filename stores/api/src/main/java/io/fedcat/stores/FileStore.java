@@ -222,6 +222,9 @@ public interface FileStore extends Store {
     /** The numbers, from 0, of the rows of an attached file that its snapshot's delete files name. The caller must not change them. */
     RoaringBitmap ownersDeletes(Snapshot attached, DataFile file);
 
+    /** Whether a flipped bit in a file of an attached snapshot could go unnoticed, and nobody has chosen that. It may read every file's footer. */
+    boolean lacksChecksums(Snapshot attached);
+
     /**
      * As {@link Stores#inspect}, for a later state of an attached table. It looks only at the files that are new.
      *

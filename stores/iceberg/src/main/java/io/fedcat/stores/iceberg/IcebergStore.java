@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.RowLayout;
@@ -419,6 +420,15 @@ final class IcebergStore implements FileStore {
     @Override
     public RoaringBitmap ownersDeletes(Snapshot attached, io.fedcat.stores.DataFile file) {
         return new OwnersDeletes(io, layout, manifests, attachedFiles, attached).of(file);
+    }
+
+    @Override
+    public boolean lacksChecksums(Snapshot attached) {
+        return ManifestListPointer.parse(attached.metadata())
+                .map(pointer -> pointer.sums() == null
+                        && !pointer.wantsNoSums()
+                        && new SnapshotSums(io, attached.id(), pointer).areNeeded())
+                .orElse(true);
     }
 
     @Override

@@ -44,6 +44,10 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
         return plus(Map.of(), pathsBeyond(Set.of()));
     }
 
+    boolean areNeeded() {
+        return pathsBeyond(Set.of()).parallelStream().anyMatch(path -> FileDigest.of(io, path).isNeeded());
+    }
+
     /** For a snapshot that an earlier release attached without any. Nobody has asked, so the follower must not wait long. */
     Optional<FileSums> takeIfQuick() {
         List<Listing> listings = listings();

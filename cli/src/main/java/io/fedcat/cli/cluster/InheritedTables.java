@@ -1,0 +1,78 @@
+package io.fedcat.cli.cluster;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.restore.Cuts;
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.Limits;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.table.LogField;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds the {@linkplain Clock#isInherited inherited} tables that every query might read wrongly. So it is the upgrade that waits for them.
+ *
+ * @param formatsAreMeant whether the operator has said that no log's key is a plain one of level 11
+ */
+record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean formatsAreMeant) {
+    /** A line for each, with its step. */
+    List<String> steps() {
+        List<String> steps = new ArrayList<>();
+        TableName after = null;
+        for (boolean more = !clock.level().has(FormatLevel.LEVEL_18) || clock.inheritedThrough() > 0; more; ) {
+            TableList page = catalog.tables(null, after, Limits.PAGE_SIZE).join();
+            for (TableList.Entry entry : page.tables()) {
+                after = entry.name();
+                Cuts.tableUnlessDropped(catalog, after)
+                        .filter(clock::isInherited)
+                        .ifPresent(table -> table.sources().forEach(source -> {
+                            ofChecksums(table, source).ifPresent(steps::add);
+                            ofFormats(table, source).forEach(steps::add);
+                        }));
+            }
+            more = page.more();
+        }
+        return steps;
+    }
+
+    private Optional<String> ofChecksums(Table table, Source source) {
+        Snapshot attached = source.showsAttachedTable() ? source.files().snapshot() : null;
+        String step = "Run 'fedcat table attach-iceberg %s METADATA --source %s --replace', with --no-checksums to go without them"
+                .formatted(table.name(), source.name());
+        try {
+            return attached != null && stores.files(table, source).lacksChecksums(attached)
+                    ? Optional.of("'%s' of %s has no checksums, so a flipped bit in it would change answers. %s"
+                            .formatted(source.name(), table.name(), step))
+                    : Optional.empty();
+        } catch (StoreException e) {
+            return Optional.of("'%s' of %s may need checksums, and cannot be read from here (%s). %s"
+                    .formatted(source.name(), table.name(), e.getMessage(), step));
+        }
+    }
+
+    /** A catalog that leaves level 11 only now, or went from there straight to level 15 or above, knows its plain keys. */
+    private Stream<String> ofFormats(Table table, Source source) {
+        boolean isKnown = formatsAreMeant
+                || !clock.level().has(FormatLevel.LEVEL_12)
+                || clock.level().has(FormatLevel.LEVEL_18)
+                || clock.plainKeysThrough() > 0;
+        if (isKnown || source.kind() != SourceKind.LOG) {
+            return Stream.empty();
+        }
+        return source.mapping().stream()
+                .filter(field -> !LogField.parse(field.name()).isPath())
+                .map(field ->
+                        "'%s' of %s reads '%s' as a format, but at level 11 that was a plain key. If it is one, remap its column. Otherwise add: --formats-are-meant"
+                                .formatted(source.name(), table.name(), field.name()));
+    }
+}
