@@ -36,7 +36,10 @@ class InheritedTablesIT {
 
     @BeforeEach
     void createATableAtLevel17() throws IOException {
-        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).level(FormatLevel.LEVEL_17).start();
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(1)
+                .level(FormatLevel.LEVEL_17)
+                .start();
         Path definition = Files.writeString(dir.resolve("table.yaml"), """
                 table: port.calls
                 columns: [{name: id, type: long, key: true}, {name: port, type: string}]
@@ -56,12 +59,18 @@ class InheritedTablesIT {
         String metadata = IcebergTables.partitionedByPort(dir.resolve("warehouse"));
         try (FedcatClient client = cluster.connect()) {
             Table calls = client.cut(TableName.parse("port.calls")).join().table();
-            SourceSpec earlier = new ColumnMatcher(Stores.inspect(metadata, false, null), calls, Map.of(), List.of()).asSource("history");
-            client.submit(Commit.of("test", new AttachSource(calls.name(), calls.schema().id(), earlier))).join().orThrow();
+            SourceSpec earlier = new ColumnMatcher(Stores.inspect(metadata, false, null), calls, Map.of(), List.of())
+                    .asSource("history");
+            client.submit(Commit.of(
+                            "test",
+                            new AttachSource(calls.name(), calls.schema().id(), earlier)))
+                    .join()
+                    .orThrow();
         }
 
         run("cluster upgrade").assertFailed(ExitCode.REFUSED, "'history' of port.calls has no checksums");
-        run("table attach-iceberg port.calls --source history " + step, metadata).text();
+        run("table attach-iceberg port.calls --source history " + step, metadata)
+                .text();
 
         assertThat(run("cluster upgrade").text()).contains("from format level 17 to");
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.SourcePosition;
+import io.fedcat.workers.ingest.Ingester;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -83,6 +84,13 @@ class FormerFieldsIT extends KeyedTables {
                 DebeziumRecordsIT.change("c", 99, "'id':1,'status':1"),
                 DebeziumRecordsIT.change("c", 100, "'id':2,'status':2"));
         assertThat(statuses()).containsExactly("null", "2");
+    }
+
+    @Test
+    void anIngestedRowNeedsNoPlace() {
+        addAgain();
+        new Ingester(context(), "log").write(List.of(Map.of("id", 1, "status", 7)));
+        assertThat(statuses()).containsExactly("7");
     }
 
     private void addAgain() {

@@ -1,12 +1,9 @@
 package io.fedcat.cli.cluster;
 
-import java.util.List;
-import io.fedcat.model.report.Clock;
-import io.fedcat.stores.Stores;
-import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.CommandFailure;
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
@@ -14,10 +11,13 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.report.Clock;
 import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,10 @@ public final class ClusterCommand extends CatalogCommand {
                             description = "Default: the newest that this release supports.")
                     @Nullable
                     Integer level,
-            @Option(names = "--formats-are-meant", description = "No log has a plain key from level 11 that looks like a format, such as json_text(note).")
+            @Option(
+                            names = "--formats-are-meant",
+                            description =
+                                    "No log has a plain key from level 11 that looks like a format, such as json_text(note).")
                     boolean formatsAreMeant) {
         FormatLevel wanted = level == null ? FormatLevel.NEWEST : FormatLevel.of(level);
         Clock clock = catalog().clock().join();
@@ -125,7 +128,9 @@ public final class ClusterCommand extends CatalogCommand {
         try (Stores stores = new Stores(personalStoreSettings())) {
             List<String> steps = new InheritedTables(catalog(), stores, clock, formatsAreMeant).steps();
             if (!steps.isEmpty()) {
-                throw ExitCode.REFUSED.failure("nothing was changed, because tables from before format level 18 need these steps:\n  " + String.join("\n  ", steps));
+                throw ExitCode.REFUSED.failure(
+                        "nothing was changed, because tables from before format level 18 need these steps:\n  "
+                                + String.join("\n  ", steps));
             }
         }
     }

@@ -47,8 +47,9 @@ record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean
 
     private Optional<String> ofChecksums(Table table, Source source) {
         Snapshot attached = source.showsAttachedTable() ? source.files().snapshot() : null;
-        String step = "Run 'fedcat table attach-iceberg %s METADATA --source %s --replace', with --no-checksums to go without them"
-                .formatted(table.name(), source.name());
+        String step =
+                "Run 'fedcat table attach-iceberg %s METADATA --source %s --replace', with --no-checksums to go without them"
+                        .formatted(table.name(), source.name());
         try {
             return attached != null && stores.files(table, source).lacksChecksums(attached)
                     ? Optional.of("'%s' of %s has no checksums, so a flipped bit in it would change answers. %s"

@@ -456,7 +456,10 @@ public final class ChangeRecords {
             }
         }
         if (isDebezium) {
-            starts.hideFormerValues(decoded, lane, position, values);
+            // An ingest's record has no op, and no place in the source. Its stamp says which columns it knew.
+            if (op != ChangeOp.PUT) {
+                starts.hideFormerValues(decoded, lane, position, values);
+            }
             BitSet leftOut = op == ChangeOp.READ ? new BitSet() : emptyPlaceholders(values, batch);
             if (leftOutPlace != NOWHERE) {
                 values[leftOutPlace] = leftOut.isEmpty() ? null : leftOut.toByteArray();

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.RowLayout;
@@ -24,6 +23,7 @@ import io.fedcat.stores.Traces;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.SumFiles;
 import io.fedcat.stores.attach.SumReader;
+import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;

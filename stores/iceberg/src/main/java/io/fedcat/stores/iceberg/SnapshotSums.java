@@ -45,7 +45,8 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
     }
 
     boolean areNeeded() {
-        return pathsBeyond(Set.of()).parallelStream().anyMatch(path -> FileDigest.of(io, path).isNeeded());
+        return pathsBeyond(Set.of()).parallelStream()
+                .anyMatch(path -> FileDigest.of(io, path).isNeeded());
     }
 
     /** For a snapshot that an earlier release attached without any. Nobody has asked, so the follower must not wait long. */
