@@ -1,5 +1,4 @@
 # What the scripts here share. They run in the repository's root, and need curl, jq and flock. BASE_PORT chooses a cluster's ports.
-# FROM_LEVEL chooses the release that roll and torture upgrade from.
 # shellcheck disable=SC2034
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../.."
@@ -7,9 +6,9 @@ unset FEDCAT_URL FEDCAT_SQL_URL
 export AWS_EC2_METADATA_DISABLED=true
 present=$PWD/bin/fedcat
 samples=$PWD/harness/upgrade/samples
-release_of_level=([11]=3e28f9b0 [12]=16e4f065 [13]=30b91500 [14]=b23ec63d [15]=59b5f621 [16]=e5eb667c [17]=9929a886)
-last_level=${FROM_LEVEL:-17}
-last_release=${release_of_level[last_level]}
+# The release that roll and torture upgrade from.
+last_level=17
+last_release=9929a886
 table=shop.orders
 work=$(mktemp -d "${TMPDIR:-/tmp}/fedcat-upgrade.XXXXXX")
 witnesses=$(mktemp -d /dev/shm/fedcat-upgrade.XXXXXX)

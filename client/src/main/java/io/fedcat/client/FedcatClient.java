@@ -191,8 +191,7 @@ public final class FedcatClient implements AutoCloseable {
     }
 
     /**
-     * The first page of the tables that were created, or whose schema or sources changed, after a version. A node of an earlier release
-     * lists the other tables too.
+     * The first page of the tables that were created, or whose schema or sources changed, after a version.
      */
     public CompletableFuture<TableList> tablesDefinedAfter(long version, @Nullable String namespace, int limit) {
         return caller.get(

@@ -9,7 +9,6 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.Clock;
 import io.fedcat.server.runtime.ConfigFile;
@@ -143,10 +142,6 @@ public final class ClusterCommand extends CatalogCommand {
             throw switch (problem.code()) {
                 case UNAVAILABLE ->
                     CommandFailure.unconfirmed(problem, "See 'fedcat cluster status', or repeat the command.");
-                case UNKNOWN_ROUTE ->
-                    ErrorCode.BAD_MEMBERSHIP.exception(
-                            "expected every voter and read replica to support format level %s; found one that supports only %s. See: fedcat cluster status",
-                            wanted, FormatLevel.OLDEST);
                 default -> e;
             };
         }

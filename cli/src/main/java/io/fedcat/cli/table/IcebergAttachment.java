@@ -98,7 +98,7 @@ final class IcebergAttachment {
             if (follow || !warehouse.isEmpty()) {
                 throw ExitCode.USAGE.failure("expected --rest with --follow and --warehouse; found none");
             }
-            return inspect(named);
+            return withTheChoice(inspect(named));
         }
         RestTable table = new RestTable(rest, warehouse, named);
         ExistingTable found = Stores.inspect(
@@ -106,7 +106,12 @@ final class IcebergAttachment {
                         takesNotes() && !skipSums,
                         replaced)
                 .following(follow ? table : null);
-        return follow && skipSums ? found.wantingNoSums() : found;
+        return withTheChoice(found);
+    }
+
+    /** Otherwise it would look like an earlier release's attachment, whose checksums are still to be taken. */
+    private ExistingTable withTheChoice(ExistingTable found) {
+        return skipSums && takesNotes ? found.wantingNoSums() : found;
     }
 
     /** Whether the catalog has room for more than a snapshot's name. */

@@ -44,9 +44,6 @@ public final class HealthMonitor {
     /** An election's syncs of this length fit in the default election timeout. */
     private static final long USUAL_SYNC_MS = 50;
 
-    /** A voter of an earlier release does not tell its strain, and so is not handed the lead. */
-    private static final int UNTOLD_STRAIN = 100;
-
     /** @param reached the voters that had answered its sender lately */
     private record Answer(
             VoterHealth sender, List<VoterHealth> reached, LogSummary log, int strainPercent, long atCheck) {
@@ -137,7 +134,7 @@ public final class HealthMonitor {
                             VoterHealth.read(in),
                             in.list(VoterHealth::read),
                             LogSummary.read(in),
-                            in.remaining() > 0 ? in.upTo(100) : UNTOLD_STRAIN,
+                            in.upTo(100),
                             checks));
         });
     }

@@ -58,12 +58,10 @@ public record Query(
         return new Query(kind, Stream.ofNullable(after).toList(), namespace, 0, limit);
     }
 
-    /** A voter of an earlier release lists all tables for it, which have the same namespaces. */
     public static Query onePerNamespace(@Nullable TableName after, int limit) {
         return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), null, 1, limit);
     }
 
-    /** A voter of an earlier release lists all tables for this too. */
     public static Query definedAfter(long version, @Nullable String namespace, @Nullable TableName after, int limit) {
         return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), namespace, -version, limit);
     }

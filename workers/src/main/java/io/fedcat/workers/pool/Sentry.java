@@ -39,10 +39,6 @@ final class Sentry {
         TableList page = client.tablesDefinedAfter(since, namespace, Limits.PAGE_SIZE)
                 .exceptionally(failure -> new TableList(since, List.of(), false))
                 .join();
-        if (page.tables().stream().anyMatch(table -> table.schemaId() <= since)) {
-            // The node is of an earlier release.
-            return Optional.of(List.of());
-        }
         seenVersion = page.version();
         return page.more()
                 ? Optional.empty()

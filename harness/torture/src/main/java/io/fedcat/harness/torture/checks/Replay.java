@@ -21,10 +21,9 @@ final class Replay {
     /** @param certainThrough the last version that no commit of unknown outcome can have come before */
     Replay(Recording recording, Ledger ledger, long certainThrough, Findings findings) {
         this.certainThrough = certainThrough;
-        KeysInAnUpgrade keys = KeysInAnUpgrade.of(recording);
         ledger.commits().headMap(certainThrough, true).forEach((version, saved) -> {
             Rules.Verdict verdict = Rules.judge(saved.commit(), version, table -> at(table, version - 1));
-            verdict.tables().forEach((table, state) -> changes(table).put(version, state.map(keys::appliedTo)));
+            verdict.tables().forEach((table, state) -> changes(table).put(version, state));
             verdict.breaches()
                     .forEach(breach ->
                             findings.violated(breach.promise(), breach.reason() + ", yet this was saved: " + saved));

@@ -17,7 +17,6 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 
 /**
  * A table as the documents say that it must be, and what they imply that the catalog remembers about it.
@@ -69,25 +68,6 @@ public record TableState(
     /** The mark as a cut must show it, where a unique field has none. */
     public long shownMark(Source source, Field field, int lane) {
         return field.name().contains(SchemaRules.uniqueInfix(field.since())) ? 0 : mark(source, field, lane);
-    }
-
-    /** Below format level 15 an added column gets a dropped one's key. The test is shown such a field, and when its key was lost. */
-    public TableState withKeysUsedAgain(BiPredicate<Field, Long> gotIt) {
-        TableState state = this;
-        for (Source source : table.sources()) {
-            List<Field> mapping = new ArrayList<>(source.mapping());
-            mapping.replaceAll(field -> {
-                String key = field.name().replaceFirst("_" + field.column() + "$", "");
-                Field again = new Field(field.column(), key, table.changedAt(), false);
-                boolean isFree = source.mapping().stream()
-                        .noneMatch(other -> other.name().equals(key));
-                Long lostAt = formerKeys.get(key);
-                boolean isNew = field.since() == table.changedAt() && !field.exposed();
-                return isNew && lostAt != null && isFree && gotIt.test(again, lostAt) ? again : field;
-            });
-            state = state.with(state.table.with(source.with(mapping, source.marks())));
-        }
-        return state;
     }
 
     public long createdAt() {
