@@ -111,7 +111,7 @@ final class IcebergAttachment {
 
     /** Otherwise it would look like an earlier release's attachment, whose checksums are still to be taken. */
     private ExistingTable withTheChoice(ExistingTable found) {
-        return skipSums && takesNotes ? found.wantingNoSums() : found;
+        return skipSums && takesNotes() ? found.wantingNoSums() : found;
     }
 
     /** Whether the catalog has room for more than a snapshot's name. */
