@@ -43,7 +43,7 @@ def envelope(op, lsn, key, status):
 
 
 def call(path, body=None, headers={}):
-    request = urllib.request.Request(os.environ["FEDCAT_URL"] + path, body and json.dumps(body).encode(), {"Fedcat-Level": "18", **headers})
+    request = urllib.request.Request(os.environ["FEDCAT_URL"] + path, body and json.dumps(body).encode(), {"Fedcat-Level": "16", **headers})
     return json.load(urllib.request.urlopen(request))
 
 
@@ -63,6 +63,14 @@ class Rig:
         for name in ("FEDCAT_SQL_URL", "FEDCAT_STORES_FILE"):
             os.environ.pop(name, None)
         self.run("cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", heap)
+
+    def start_with_release(self, commit):
+        """Replaces the catalog by one of an earlier release, at that release's format level."""
+        self.run("cluster", "down", "--dir", self.dir + "/cluster")
+        shutil.rmtree(self.dir + "/cluster")
+        release = subprocess.check_output(["harness/upgrade/release", commit], text=True).strip() + "/bin/fedcat"
+        up = ["cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", "256m"]
+        subprocess.run([release, *up], env=self.env("512m"), check=True)
 
     def stop(self):
         for child, how in reversed(self.children):

@@ -27,7 +27,7 @@ class FormerFieldsTest {
         }
         upgrade(f);
 
-        f.refuse(BAD_MAPPING, f.alter(Fixture.add("size")), "--field");
+        f.refuse(BAD_MAPPING, f.alter(unnamed("size")), "--field");
         f.save(f.alter(named("size", "size2")));
 
         assertThat(lastField(f).name()).isEqualTo("size2");
@@ -41,7 +41,7 @@ class FormerFieldsTest {
                 new SchemaEdit.Add("route", ColumnType.parse("struct<stops: list<int>, tags: map<string, int>>"))));
         upgrade(f);
 
-        f.save(f.alter(Fixture.add("size")));
+        f.save(f.alter(unnamed("size")));
 
         assertThat(lastField(f).name()).isEqualTo("size");
     }
@@ -63,6 +63,10 @@ class FormerFieldsTest {
 
     private static void upgrade(Fixture f) {
         f.apply(new Command.Tick(0, 0, Fixture.RETENTION_MS).raisingTo(FormatLevel.NEWEST));
+    }
+
+    private static SchemaEdit unnamed(String column) {
+        return new SchemaEdit.Add(column, STRING).needingAKnownPast();
     }
 
     private static SchemaEdit named(String column, String key) {

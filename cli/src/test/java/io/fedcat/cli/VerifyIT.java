@@ -218,7 +218,8 @@ class VerifyIT extends OnOneNode {
         assertThat(verify("--at=" + before)
                         .assertFailed(ExitCode.UNCERTAIN, "nothing can tell")
                         .out())
-                .contains("files 10", "cannot tell");
+                .containsPattern("files +10")
+                .contains("cannot tell");
     }
 
     @Test

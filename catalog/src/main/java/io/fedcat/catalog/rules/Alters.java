@@ -165,7 +165,7 @@ final class Alters {
     }
 
     private void settleKeys(Column added, SchemaEdit.Add add) {
-        if (draft.isInherited(table)) {
+        if (add.needsKnownPast() && draft.isInherited(table)) {
             FormerFields.requireNamedIfUnknown(add, before);
         }
         SourcePosition start = FormerFields.resolved(add.since(), table);
