@@ -16,7 +16,7 @@ The 64 catches did not change. Eight wider ones, which passed over any failure a
 
 **What counts as proof.** A reply to HEAD has no body, so its 404 may be a gateway's. It is confirmed by a GET before a loss is reported, and only then, since most such questions expect a no.
 Iceberg's local file reports too many open files as "not found", and `File.length` gives 0 after any error, so both ask the disk again.
-PostgreSQL is asked `pg_is_in_recovery()` on the same connection, but only before something is called missing, so a sound read costs nothing more.
+PostgreSQL is asked `pg_is_in_recovery()` in the round trip that begins each read. It was first asked only when a transaction found something missing, but callers also conclude that from a lane's state, or from a list of schemas.
 Kafka needed only the type: a broker answers "unknown topic" or "out of range" only if it is registered, or the leader (read, not tested).
 
 **Waiting once.** With PostgreSQL down, a query waited a minute for each cached file: 569 s for eight.

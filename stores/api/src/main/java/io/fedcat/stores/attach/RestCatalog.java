@@ -36,6 +36,7 @@ public final class RestCatalog {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int MAX_REPLY_BYTES = 32 << 20;
     private static final int OK = 200;
+    private static final Set<Integer> NOT_NOW = Set.of(429, 502, 503, 504);
     private static final Set<Integer> TOKEN_EXPIRED = Set.of(401, 419);
     private static final JsonMapper JSON = new JsonMapper();
 
@@ -120,7 +121,7 @@ public final class RestCatalog {
         }
         LOG.log(System.Logger.Level.WARNING, "%s cannot follow %s: %s".formatted(follower, table.name(), withheld));
         throw new StoreException(
-                "expected the REST catalog %s to have the table %s at a location that %s may open; found none. The log of this process says more"
+                "expected the REST catalog %s to have the table %s at a location that %s may open; found none, or it failed or refused. The log of this process says more"
                         .formatted(table.catalog(), table.name(), follower));
     }
 
@@ -171,6 +172,11 @@ public final class RestCatalog {
     }
 
     private Reply requireOk(Reply reply, String what) {
+        if (NOT_NOW.contains(reply.status())) {
+            // Its own message is left out, since a tenant is shown this one.
+            throw new OutOfReachException(
+                    "could not reach the REST catalog %s: status %d".formatted(table.catalog(), reply.status()));
+        }
         if (reply.status() != OK) {
             String refusal = "could not get %s from the REST catalog %s: status %d. %.300s"
                     .formatted(what, table.catalog(), reply.status(), reply.text("/error/message"));

@@ -32,6 +32,7 @@ public record MarkerSchema(Location location, StoreSettings settings) {
 
     private List<String> names() {
         return run(connection -> {
+            Sessions.requirePrimary(connection, "");
             List<String> names = new ArrayList<>();
             try (Statement sql = connection.createStatement();
                     ResultSet found = sql.executeQuery(

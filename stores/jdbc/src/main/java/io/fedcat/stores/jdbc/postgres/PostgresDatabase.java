@@ -39,7 +39,7 @@ public final class PostgresDatabase implements Database {
     private static final String BEGIN_READ = """
             SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;
             SET LOCAL idle_in_transaction_session_timeout = '%ss'; SET LOCAL tcp_user_timeout = '%ss';
-            LOCK versions IN ACCESS SHARE MODE""";
+            LOCK versions IN ACCESS SHARE MODE;""";
 
     private static final Duration LEAST_IDLE = Duration.ofSeconds(5);
     private static final Duration MOST_IDLE = Duration.ofMinutes(5);
@@ -77,7 +77,7 @@ public final class PostgresDatabase implements Database {
         return sessions.run(schemaOf(lane), connection -> {
             boolean exists = exists(connection, schemaOf(lane));
             if (!exists) {
-                Sessions.requirePrimary(connection);
+                Sessions.requirePrimary(connection, "");
             }
             return exists;
         });
@@ -91,10 +91,11 @@ public final class PostgresDatabase implements Database {
             long idle = idleSecondsAfter(Duration.ofNanos(now - lastTryNanos.getAndSet(now)));
             try {
                 // The snapshot is taken after the lock, so no column that it knows of can have been dropped.
-                Sessions.execute(connection, BEGIN_READ.formatted(idle, 2 * idle));
+                Sessions.requirePrimary(connection, BEGIN_READ.formatted(idle, 2 * idle));
             } catch (SQLException e) {
                 if (UNDEFINED_TABLE.equals(e.getSQLState())) {
                     connection.rollback();
+                    Sessions.requirePrimary(connection, "");
                     throw whyUnseen(connection, schemaOf(lane));
                 }
                 throw e;
@@ -195,6 +196,7 @@ public final class PostgresDatabase implements Database {
     }
 
     private List<String> schemas(Connection connection) throws SQLException {
+        Sessions.requirePrimary(connection, "");
         List<String> schemas = new ArrayList<>();
         try (Statement sql = connection.createStatement();
                 ResultSet found =

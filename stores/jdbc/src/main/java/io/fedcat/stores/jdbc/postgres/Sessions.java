@@ -5,7 +5,6 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.fedcat.stores.Address;
 import io.fedcat.stores.Outage;
 import io.fedcat.stores.StoreAnswers;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database.Query;
@@ -140,7 +139,7 @@ final class Sessions implements AutoCloseable {
                     evict(connection, schema);
                 }
                 execute(connection, BEGIN.formatted(schema, USUAL_LOCK_TIMEOUT));
-                T result = believed(connection, work);
+                T result = work.apply(connection);
                 commit(connection);
                 StoreAnswers.noteOne();
                 return result;
@@ -177,20 +176,18 @@ final class Sessions implements AutoCloseable {
         }
     }
 
-    private static <T> T believed(Connection connection, Query<T> work) throws SQLException {
-        try {
-            return work.apply(connection);
-        } catch (MissingDataException e) {
-            connection.rollback();
-            requirePrimary(connection);
-            throw e;
-        }
-    }
-
-    /** Only a primary's word shows that something is missing. A pooler may lead to a standby that lags, whatever the driver was told. */
-    static void requirePrimary(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet inRecovery = statement.executeQuery("SELECT pg_is_in_recovery()")) {
+    /**
+     * Only a primary's word shows that something is missing. A pooler may lead to a standby that lags, whatever the driver was told.
+     *
+     * @param before statements that give no rows, each with its semicolon, which share the round trip
+     */
+    static void requirePrimary(Connection connection, String before) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            boolean hasRows = statement.execute(before + "SELECT pg_is_in_recovery()");
+            while (!hasRows) {
+                hasRows = statement.getMoreResults();
+            }
+            ResultSet inRecovery = statement.getResultSet();
             if (inRecovery.next() && inRecovery.getBoolean(1)) {
                 throw new SQLException(
                         "expected a primary; found a standby, which may lag. Point the location at the primary",
