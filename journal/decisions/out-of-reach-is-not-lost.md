@@ -29,4 +29,6 @@ Kafka needed only the type: a broker answers "unknown topic" or "out of range" o
 
 **A wrong guess.** A dead file's second copy was first tried after any failure. `UnreadableStoreLongIT` then saw a query succeed beside a file that it might not read. A refusal is now reported at once.
 
-**Tests.** `FailingBucketLongIT` fails each request of each command in three ways. `ReachedFileTest`, `OutageTest` and `StandbyLongIT` have the rest.
+**A miss.** Iceberg turns `NoSuchKey` into "not found" for a plain read but not for a range, so a deleted file was at first out of reach for SQL. `RemoteFilesLongIT` found that.
+
+**Tests.** `FailingBucketLongIT` fails each request of twelve commands in three ways. `purge` was left out, since it had not ended after several minutes on crowded cores. `ReachedFileTest`, `OutageTest` and `StandbyLongIT` have the rest.

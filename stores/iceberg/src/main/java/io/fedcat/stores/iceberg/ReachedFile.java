@@ -184,6 +184,10 @@ record ReachedFile(InputFile file, Outage outage) implements InputFile {
                         if (hasStatus(e, BEYOND_THE_END)) {
                             return -1;
                         }
+                        // S3's stream translates this for a plain read, but not for a range.
+                        if (e.getClass().getSimpleName().equals("NoSuchKeyException")) {
+                            throw new NotFoundException(e, "Location does not exist: %s", location());
+                        }
                         throw e;
                     }
                 }
