@@ -37,8 +37,10 @@ final class FaultyBucket implements AutoCloseable {
         CUT
     }
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Stored(byte[] bytes, Instant at) {}
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Reply(int status, byte[] body) {
         static Reply error(int status, String code) {
             return new Reply(
