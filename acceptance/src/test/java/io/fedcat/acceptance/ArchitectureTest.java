@@ -99,7 +99,7 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** They look for rows with a scan of the table, as one class does for an unfinished ingest's. */
+    /** They look for rows with a scan of the table, as a few classes do for an unfinished ingest's, and for attached ones. */
     @Test
     void amongTheWorkersOnlyRecoveryCorrectionsKeysFollowersAndPurgesUseAnEngine() {
         noClasses()
@@ -111,7 +111,9 @@ class ArchitectureTest {
                                 "workers.follow",
                                 "workers.purge")))))
                 .and()
-                .doNotHaveFullyQualifiedName("io.fedcat.workers.ingest.WrittenRows")
+                .haveNameNotMatching(".*[.]ingest[.](WrittenRows|Batch|Ingester|ResumableIngest)")
+                .and()
+                .haveNameNotMatching(".*[.](load[.]Staging|inspect[.]OverlapWatch)")
                 .should()
                 .dependOnClassesThat(inModules(Stream.of("engines")))
                 .check(CLASSES);
