@@ -89,6 +89,14 @@ tests:
       - {expr: *firing, eval_time: 60m, exp_samples: []}
       - {expr: *firing, eval_time: 80m, exp_samples: [{labels: '{alertname="FedcatBadRecords"}', value: 1}]}
 
+  - name: fields that no column reads are reported
+    interval: 1m
+    input_series:
+      - {series: 'fedcat_table_troubled{job="fedcat", instance="n1", table="a.b", status="incomplete"}', values: _x10 1x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="FedcatUnreadFields"}', value: 1}]}
+
   - name: tables in trouble are reported, and a short delay is not
     interval: 1m
     input_series:

@@ -91,6 +91,14 @@ groups:
           summary: "{{ $labels.table }} has lately set records aside. 'fedcat bad-records' lists them."
           runbook: a-table-in-trouble
 
+      - alert: FedcatUnreadFields
+        expr: max by (job, table) (fedcat_table_troubled{status="incomplete"})
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The producers of {{ $labels.table }} send fields that no column reads. 'fedcat table health' names them."
+          runbook: a-table-in-trouble
+
       - alert: FedcatHandOffsOverdue
         expr: max by (job, table, source) (fedcat_handoff_overdue_seconds) > 120
         for: 1m

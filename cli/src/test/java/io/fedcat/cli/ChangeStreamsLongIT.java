@@ -526,7 +526,7 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
         run("publisher shop.parcels --once").text();
 
         try (Stores stores = new Stores()) {
-            assertThat(rowsOf(stores, "shop.parcels").values()).containsExactly("1 new");
+            assertThat(rowsOf(stores, "shop.parcels").values()).containsExactly("1 new null");
         }
         assertThat(run("bad-records shop.parcels").text()).contains("torn");
     }

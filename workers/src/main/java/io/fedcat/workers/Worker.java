@@ -1,6 +1,7 @@
 package io.fedcat.workers;
 
 import io.fedcat.model.report.Concern;
+import io.fedcat.stores.error.SchemaAwaitedException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.turn.Patience;
 import java.time.Duration;
@@ -60,7 +61,7 @@ public abstract class Worker implements AutoCloseable {
         long least = Long.MAX_VALUE;
         Patience patience = new Patience(context.patience());
         while (true) {
-            boolean more = round();
+            boolean more = SchemaAwaitedException.outwait(this::round);
             if (more && goal.hasSequel()) {
                 patience = new Patience(context.patience());
                 continue;

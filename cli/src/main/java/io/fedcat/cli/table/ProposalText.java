@@ -30,6 +30,9 @@ final class ProposalText {
         if (sample.bad() > 0) {
             log.add("    bad_records: set_aside");
         }
+        log.add("    new_fields: add");
+        log.add("    known_fields: [%s]  # not new, so one whose column is taken out stays out"
+                .formatted(proposal.known().stream().map(ProposalText::quoted).collect(joining(", "))));
         if (!proposal.mapping().isEmpty()) {
             log.add("    mapping:");
             proposal.mapping().forEach((column, field) -> log.add("      " + quoted(column) + ": " + quoted(field)));

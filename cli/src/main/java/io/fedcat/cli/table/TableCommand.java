@@ -23,6 +23,7 @@ import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SetLayout;
 import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.change.SetNewFields;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.LaneSet;
@@ -37,6 +38,7 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -392,6 +394,39 @@ public final class TableCommand extends CatalogCommand {
                         Objects.requireNonNullElse(partitionBy, List.of()),
                         Objects.requireNonNullElse(sortBy, List.of())),
                 (partitionBy == null && sortBy == null ? "Removed" : "Set") + " the layout");
+    }
+
+    @Command(
+            name = "new-fields",
+            description = "Say what becomes of the fields that producers send and no column reads.")
+    void newFields(
+            @Parameters(index = "0", paramLabel = "TABLE") TableName name,
+            @Parameters(index = "1", paramLabel = "add|report|ignore") NewFields.Policy policy,
+            @Option(names = "--source", paramLabel = "LOG", description = "Default: the table's first log.") @Nullable
+                    String source,
+            @Option(
+                            names = "--known",
+                            paramLabel = "PATH",
+                            split = ",",
+                            description = "Also leave this field out: never add, keep or report it.")
+                    @Nullable
+                    List<String> known) {
+        edit(
+                name,
+                table -> {
+                    Source log = source != null
+                            ? table.source(source)
+                            : table.sources().stream()
+                                    .filter(each -> each.kind() == SourceKind.LOG)
+                                    .findFirst()
+                                    .orElseThrow(() ->
+                                            ExitCode.USAGE.failure("expected " + name + " to have a log; found none"));
+                    List<String> all = new ArrayList<>(Objects.requireNonNullElse(log.newFields(), NewFields.DEFAULT)
+                            .known());
+                    all.addAll(Objects.requireNonNullElse(known, List.of()));
+                    return new SetNewFields(name, table.schema().id(), log.name(), policy, all);
+                },
+                "Set the policy for new fields");
     }
 
     @Command(

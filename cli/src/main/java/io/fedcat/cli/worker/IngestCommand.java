@@ -83,6 +83,12 @@ public final class IngestCommand extends StoreCommand {
     @Nullable
     String forget;
 
+    @Option(
+            names = "--json-into-topic",
+            description =
+                    "Write JSON even to a topic whose records are Avro or Protobuf. Its other consumers may fail on it.")
+    boolean writesJsonAnyway;
+
     private final long startedAtNanos = RunStart.nanos();
 
     @Override
@@ -135,6 +141,14 @@ public final class IngestCommand extends StoreCommand {
             return;
         }
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
+        if (!writesJsonAnyway
+                && now.source(into).kind() == SourceKind.LOG
+                && context.stores().log(now, now.source(into)).isWrittenWithSchemas()) {
+            throw ExitCode.FAILED.failure(
+                    ("expected '%s' to hold plain JSON, which an ingest writes; found records that name a schema, whose consumers could not read it."
+                                    + " Use INSERT or 'fedcat load', which write only to the file store, or add --json-into-topic")
+                            .formatted(into));
+        }
         ResumableIngest ingest =
                 new ResumableIngest(context, into, new ResumableIngest.Options(id, forget, from), startedAtNanos);
         try {

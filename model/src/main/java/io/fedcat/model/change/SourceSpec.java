@@ -150,6 +150,24 @@ public record SourceSpec(
         return new SourceSpec(name, SourceKind.FILES, location, 0, LaneVector.EMPTY, null, 0, Map.of());
     }
 
+    /** With a lane for each of these positions. */
+    public SourceSpec withLanesAt(LaneVector positions) {
+        return new SourceSpec(
+                name,
+                kind,
+                location,
+                positions.size(),
+                positions,
+                null,
+                fieldOffset,
+                mapping,
+                identity,
+                move,
+                badRecords,
+                newFields,
+                knownFields);
+    }
+
     public SourceSpec startingAt(LaneVector positions) {
         return new SourceSpec(
                 name,

@@ -18,21 +18,6 @@ public record ExistingLog(String identity, LaneVector start, List<String> warnin
 
     /** The source with all the log's lanes, from their first records on, unless it says where to start. */
     public SourceSpec complete(SourceSpec source) {
-        return source.start().size() > 0
-                ? source.identifiedAs(identity)
-                : new SourceSpec(
-                        source.name(),
-                        source.kind(),
-                        source.location(),
-                        start.size(),
-                        start,
-                        null,
-                        source.fieldOffset(),
-                        source.mapping(),
-                        identity,
-                        source.move(),
-                        source.badRecords(),
-                        source.newFields(),
-                        source.knownFields());
+        return (source.start().size() > 0 ? source : source.withLanesAt(start)).identifiedAs(identity);
     }
 }

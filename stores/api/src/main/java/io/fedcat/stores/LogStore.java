@@ -226,6 +226,16 @@ public interface LogStore extends LaneStore {
         return range.revision() != 0;
     }
 
+    /** Whether its records may name the schemas of their writers. */
+    default boolean hasSchemas() {
+        return false;
+    }
+
+    /** Whether most of its producers' newest records do, so that their consumers could not read plain JSON. */
+    default boolean isWrittenWithSchemas() {
+        return false;
+    }
+
     /** Whether it may leave positions without a record. If not, one that has no row shows a gap. */
     default boolean skipsPositions() {
         return false;

@@ -12,7 +12,9 @@ import io.fedcat.stores.bad.RawRecord;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.NarrowColumnException;
 import io.fedcat.stores.error.RowTooLongException;
+import io.fedcat.stores.error.SchemaAwaitedException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import java.util.Optional;
@@ -64,7 +66,10 @@ public final class SettingAside implements Undecodable {
 
     /** A record that is too long for this heap, or whose schema cannot be fetched now, may be a sound row. */
     public static boolean isBad(StoreException why) {
-        return why instanceof MisfitException && !(why instanceof RowTooLongException);
+        return why instanceof MisfitException
+                && !(why instanceof RowTooLongException)
+                && !(why instanceof NarrowColumnException)
+                && !SchemaAwaitedException.isBehind(why);
     }
 
     @Override

@@ -10,6 +10,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.SchemaAwaitedException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -35,7 +37,7 @@ public final class Sweep {
                             context.table(), catalog.table().schema().id(), log.name(), BadRecords.SET_ASIDE)));
                 }
                 try (EditTurn turn = EditTurn.await(context, catalog.table())) {
-                    found += sweep(context.stores(), turn, log.name());
+                    found += SchemaAwaitedException.outwait(() -> sweep(context.stores(), turn, log.name()));
                     RecordsInDoubt.accept(context, turn, log.name());
                 }
             }
@@ -44,6 +46,7 @@ public final class Sweep {
     }
 
     private static long sweep(Stores stores, EditTurn turn, String name) {
+        turn.noteProgress();
         StagedEdit staged = turn.begin();
         Table table = staged.table();
         Source log = table.source(name);
@@ -57,6 +60,9 @@ public final class Sweep {
                 while (rows.next() != null) {
                     turn.noteProgress();
                 }
+            } catch (StoreException e) {
+                bad.abandon();
+                throw e;
             }
         }
         DeadSet killed = bad.save();

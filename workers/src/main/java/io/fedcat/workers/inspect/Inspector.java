@@ -44,6 +44,7 @@ public final class Inspector extends Worker {
     private final Map<String, Counted> snapshots = new HashMap<>();
     private final Map<String, DeadCount> dead = new HashMap<>();
     private final Map<String, OpenTransactions> transactions = new HashMap<>();
+    private final Map<String, UnreadFields> unreadFields = new HashMap<>();
 
     private final List<Concern> concerns = new ArrayList<>();
 
@@ -127,6 +128,10 @@ public final class Inspector extends Worker {
         transactions
                 .computeIfAbsent(source.name(), OpenTransactions::new)
                 .observe(ends, written, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))
+                .ifPresent(concerns::add);
+        unreadFields
+                .computeIfAbsent(source.name(), name -> new UnreadFields())
+                .observe(log, table, source)
                 .ifPresent(concerns::add);
         return ends;
     }

@@ -70,7 +70,7 @@ final class NewChanges {
                                 .toList(),
                         part.omissions()))
                 .toList();
-        return new NewRecords(tail.identity(), List.copyOf(grown), rows, tail.left(), List.of());
+        return new NewRecords(tail.identity(), List.copyOf(grown), rows, tail.left(), List.of(), List.of());
     }
 
     private DecodedRange inHeap(LaneRange range) {

@@ -29,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * @param grown the ranges to publish
  * @param decoded their rows, as far as they could be decoded
  * @param left how many more positions the lanes had
+ * @param stopped why some lanes could not be screened for new fields, and are left out
  */
 record NewRecords(
         @Nullable String identity,
         List<LaneRange> grown,
         List<DecodedRange> decoded,
         long left,
-        List<BatchMemory> memory)
+        List<BatchMemory> memory,
+        List<StoreException> stopped)
         implements AutoCloseable {
     /** One fetch takes so much. A backlog is fetched by several at once, each for some of the lanes. */
     private static final long BYTES_PER_FETCH = 32 << 20;
@@ -76,7 +78,8 @@ record NewRecords(
                     parts.stream().flatMap(part -> part.grown.stream()).toList(),
                     parts.stream().flatMap(part -> part.decoded.stream()).toList(),
                     parts.stream().mapToLong(NewRecords::left).sum(),
-                    memory);
+                    memory,
+                    parts.stream().flatMap(part -> part.stopped.stream()).toList());
         } catch (RuntimeException e) {
             memory.forEach(BatchMemory::close);
             throw e;
@@ -123,7 +126,9 @@ record NewRecords(
             List<Integer> lanes,
             BatchMemory memory,
             Decoding.@Nullable Screen screen) {
-        LogTail tail = store.tail(log.lanes(), lanes, memory.bytes());
+        List<StoreException> stopped = new ArrayList<>();
+        LogTail tail =
+                NewFieldScreen.apply(store, store.tail(log.lanes(), lanes, memory.bytes()), table, log, stopped::add);
         List<DecodedRange> decoded;
         try {
             decoded = Decoding.of(tail, Projection.all(table, log), MOST_GROWTH * memory.bytes(), screen);
@@ -142,6 +147,6 @@ record NewRecords(
         List<LaneRange> grown = tail.grown().stream()
                 .filter(range -> screen == null || !screen.stopped().containsKey(range.lane()))
                 .toList();
-        return new NewRecords(tail.identity(), grown, decoded, tail.left(), List.of());
+        return new NewRecords(tail.identity(), grown, decoded, tail.left(), List.of(), stopped);
     }
 }

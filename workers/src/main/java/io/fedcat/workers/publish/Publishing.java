@@ -1,6 +1,7 @@
 package io.fedcat.workers.publish;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
@@ -133,7 +134,12 @@ final class Publishing implements AutoCloseable {
         unscreened = false;
         overtaken = false;
         turn.resume();
-        Result result = publish(turn.table());
+        Result result;
+        try {
+            result = publish(turn.table());
+        } catch (NewFieldScreen.ColumnsNeeded needed) {
+            result = addColumns(needed.change);
+        }
         turn.rest();
         if (result == Result.REFUSED && overtaken) {
             intake.close();
@@ -197,13 +203,26 @@ final class Publishing implements AutoCloseable {
                                 && turn.level().has(FormatLevel.LEVEL_12)));
         intake.close();
         intake.expect(records);
-        boolean saved = (busy || (table.keyed() && !ranges.isEmpty()) || (log.setsAside() && records > 0))
+        boolean saved = (busy
+                        || (table.keyed() && !ranges.isEmpty())
+                        || ((log.setsAside() || NewFieldScreen.isNeeded(store, log)) && records > 0))
                 ? decodeAndPublish(table)
                 : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
         if (added == 0) {
             return saved ? Result.PUBLISHED : Result.REFUSED;
         }
         return addLanes(table, added) ? Result.LANES_ADDED : Result.REFUSED;
+    }
+
+    private Result addColumns(AddFields change) {
+        Optional<Problem> refusal =
+                turn.commit(List.of(change), 0, "columns for " + change.fields().size() + " new fields");
+        if (refusal.isPresent() && refusal.get().code() != ErrorCode.SCHEMA_CHANGED) {
+            throw new StoreException("'%s' waits for new columns: %s"
+                    .formatted(source, refusal.get().message()));
+        }
+        overtaken = true;
+        return Result.REFUSED;
     }
 
     private boolean triesToAddLanes(Table table, int added) {
@@ -243,6 +262,7 @@ final class Publishing implements AutoCloseable {
                 && records <= MOST_DECODED
                 && context.segmenting().writes(records)
                 && !log.setsAside()
+                && !log.addsFields()
                 && !table.keyed();
     }
 
@@ -332,6 +352,14 @@ final class Publishing implements AutoCloseable {
                                 .formatted(screen.stopped().size(), source),
                         why);
             });
+        }
+        if (!records.stopped().isEmpty()) {
+            throw new StoreException(
+                    "%d lanes of '%s' are not published, for a record that may have new fields"
+                            .formatted(records.stopped().size(), source),
+                    records.stopped().get(0));
+        }
+        if (screen != null || log.addsFields()) {
             unscreened = saved && records.positions() > 0 && (busy ? behind : records.left() > 0);
         }
         return saved;

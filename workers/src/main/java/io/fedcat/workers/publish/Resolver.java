@@ -11,6 +11,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogTail;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.dead.DeadSet;
@@ -131,7 +132,12 @@ final class Resolver {
         Source log = table.source(block.source());
         KeyIndex keys = requireNonNull(index);
         try (BatchMemory memory = BatchMemory.takeShare(BYTES_PER_ROUND)) {
-            LogTail tail = context.stores().log(table, log).tailInStep(log.lanes(), lanes, memory.bytes());
+            LogStore store = context.stores().log(table, log);
+            // No lane may overtake one that waits for a schema.
+            LogTail tail = NewFieldScreen.apply(
+                    store, store.tailInStep(log.lanes(), lanes, memory.bytes()), table, log, why -> {
+                        throw why;
+                    });
             SettingAside bad = SettingAside.screening(context.stores(), table, log.name(), turn.token());
             Refusals refusals = new Refusals(log, bad);
             NewChanges changes = new NewChanges(tail, ChangeRecords.of(table, log), refusals, memory);

@@ -17,14 +17,15 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.bad.RawRecord;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Stamp;
 import io.fedcat.stores.row.Values;
-import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.input.InputFormat;
 import io.fedcat.workers.origin.FittingRows;
 import java.math.BigDecimal;
@@ -81,7 +82,7 @@ record KeptRecords(
 
     /** It may have been a row under an earlier mapping, so it is given with all of its keys. */
     private boolean addMisfit(int lane, long position, StoreException why, Supplier<RawRecord> raw) {
-        if (!SettingAside.isBad(why)) {
+        if (!isMisfit(why)) {
             return false;
         }
         Origin origin = new Origin(log.name(), lane, position);
@@ -121,7 +122,7 @@ record KeptRecords(
 
     /** Nothing says which column such a key was for, so none gets a column's name. A record that is not JSON is given whole. */
     private boolean addUnreadKeys(int lane, long position, StoreException why, Supplier<RawRecord> raw) {
-        if (!SettingAside.isBad(why)) {
+        if (!isMisfit(why)) {
             return false;
         }
         RawRecord record = raw.get();
@@ -256,5 +257,10 @@ record KeptRecords(
                 .min(Comparator.comparingLong(former -> former.takenBelow().get(read.lane())))
                 .map(former -> new Origin(former.name(), read.lane(), read.position()))
                 .orElse(read);
+    }
+
+    /** Also one that may be sound, since an export gives it whole. */
+    private static boolean isMisfit(StoreException why) {
+        return why instanceof MisfitException && !(why instanceof RowTooLongException);
     }
 }

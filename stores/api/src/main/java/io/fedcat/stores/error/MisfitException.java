@@ -3,7 +3,8 @@ package io.fedcat.stores.error;
 import io.fedcat.model.table.TableName;
 
 /** A row does not fit the schema. Trying again cannot help until the schema or the mapping changes. */
-public sealed class MisfitException extends StoreException implements RecordFailure permits RowTooLongException {
+public sealed class MisfitException extends StoreException implements RecordFailure
+        permits RowTooLongException, NarrowColumnException {
     private final int lane;
     private final long position;
     private final String reason;

@@ -10,6 +10,7 @@ import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,12 @@ public final class JsonShapes {
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    private static final int DIGITS_OF_A_DOUBLE = 17;
+    /** Half of what {@link Shape#FRACTION} takes. A number with more is no price, and later ones may have any count. */
+    private static final int MOST_SEEN_SCALE = 9;
+
+    private static final int MOST_SEEN_WHOLE_DIGITS = 18;
+    private static final int MOST_DIGITS = 38;
+
     private static final int BITS_OF_A_DOUBLE = 53;
     private static final List<Kind> IN_TEXT = List.of(Kind.DATE, Kind.TIMESTAMPTZ, Kind.TIMESTAMP, Kind.UUID);
 
@@ -44,12 +50,43 @@ public final class JsonShapes {
             if (!record.isObject()) {
                 throw new IllegalArgumentException("expected a JSON object; found something else");
             }
-            return fieldsOf(record);
+            Map<String, Shape> fields = fieldsOf(record);
+            if (record.size() == 2 && record.path("schema").has("type")) {
+                fields.computeIfPresent("payload", (name, payload) -> stated(payload, record.get("schema")));
+            }
+            return fields;
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "expected JSON; " + (e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e),
                     e);
         }
+    }
+
+    /** Kafka Connect's schema says which numbers are doubles, and which strings are decimals. */
+    private static Shape stated(Shape seen, JsonNode schema) {
+        String name = schema.path("name").asText();
+        if (name.equals("org.apache.kafka.connect.data.Decimal")) {
+            int scale = schema.at("/parameters/scale").asInt(-1);
+            return scale < 0 || scale > MOST_DIGITS ? seen : encoded(ColumnType.decimal(MOST_DIGITS, scale));
+        }
+        if (name.equals("io.debezium.data.VariableScaleDecimal")) {
+            return encoded(Shape.FRACTION.type());
+        }
+        if (seen instanceof Shape.Elements list) {
+            return new Shape.Elements(stated(list.element(), schema.path("items")));
+        }
+        if (seen instanceof Shape.Fields fields && schema.has("fields")) {
+            Map<String, Shape> byName = new LinkedHashMap<>(fields.byName());
+            schema.get("fields")
+                    .forEach(field -> byName.computeIfPresent(
+                            field.path("field").asText(), (key, inner) -> stated(inner, field)));
+            return new Shape.Fields(byName, fields.declared());
+        }
+        return schema.path("type").asText().matches("double|float(32|64)?") ? Shape.of(Kind.DOUBLE) : seen;
+    }
+
+    private static Shape encoded(ScalarType decimal) {
+        return new Shape.Scalar(decimal, Format.DEBEZIUM_DECIMAL, Shape.TEXT.type(), false);
     }
 
     private static Map<String, Shape> fieldsOf(JsonNode object) {
@@ -75,11 +112,13 @@ public final class JsonShapes {
         };
     }
 
-    /** A number that a long or a double would change is kept as its text. */
+    /** A number that a long or a decimal may not take is kept as its text. */
     private static Shape number(String name, JsonNode number) {
         if (!number.isIntegralNumber()) {
-            return number.decimalValue().precision() <= DIGITS_OF_A_DOUBLE && Double.isFinite(number.doubleValue())
-                    ? Shape.of(Kind.DOUBLE)
+            BigDecimal exact = number.decimalValue();
+            return exact.scale() <= MOST_SEEN_SCALE
+                            && (long) exact.precision() - exact.scale() <= MOST_SEEN_WHOLE_DIGITS
+                    ? Shape.FRACTION
                     : Shape.Vague.MIXED;
         }
         if (!number.canConvertToLong()) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param records how many gave the fields
  * @param bad how many more could not be read
  * @param reason why the first of those could not
+ * @param hasJson whether any that a producer wrote was JSON
  */
 public record LogSample(
         int lanes,
@@ -17,4 +18,5 @@ public record LogSample(
         Map<String, Shape> keyFields,
         int records,
         int bad,
-        @Nullable String reason) {}
+        @Nullable String reason,
+        boolean hasJson) {}

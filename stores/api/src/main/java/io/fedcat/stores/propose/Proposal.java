@@ -1,12 +1,14 @@
 package io.fedcat.stores.propose;
 
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.LogField.Format;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.attach.ExistingTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +29,7 @@ public final class Proposal {
     private final Map<String, String> mapping = new LinkedHashMap<>();
     private final List<String> remarks = new ArrayList<>();
     private final Map<String, Integer> usesOfName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final List<String> known = new ArrayList<>();
     private @Nullable UpsertSpec upsert;
 
     private Proposal() {}
@@ -55,11 +58,39 @@ public final class Proposal {
                 && !keys.isEmpty()
                 && keys.stream().allMatch(key -> after.byName().get(key) instanceof Shape.Scalar)) {
             proposal.addChanges(after, source, keys);
+            proposal.addRest(sample, "after");
         } else {
             String parent = payloadOf(sample.valueFields()).isPresent() ? "payload." : "";
             fields.forEach((name, shape) -> proposal.add(parent, name, shape, false, ""));
+            proposal.addRest(sample, parent.replace(".", ""));
         }
         return proposal;
+    }
+
+    /** Columns for the fields at these paths, under names that the table does not have. */
+    public static List<AddFields.Added> ofNewFields(Table table, Map<String, Shape> fields) {
+        Proposal proposal = new Proposal();
+        table.schema().columns().forEach(column -> proposal.usesOfName.put(column.name(), 1));
+        String usual = table.schema().recordFormat().pathOf("");
+        fields.forEach((path, shape) -> {
+            String parent = path.startsWith(usual) ? usual : "";
+            proposal.add(parent, path.substring(parent.length()), shape, false, "");
+        });
+        return proposal.columns.stream()
+                .map(column -> new AddFields.Added(
+                        column.name(), column.type(), proposal.mapping.getOrDefault(column.name(), column.name())))
+                .toList();
+    }
+
+    /** The paths that the columns read. None of them is a new field, even if its column is taken out. */
+    public List<String> known() {
+        return known;
+    }
+
+    private void addRest(LogSample sample, String path) {
+        if (sample.hasJson()) {
+            add("other_fields", Shape.TEXT.type(), false, "record_rest(%s)".formatted(path), "");
+        }
     }
 
     public List<ColumnSpec> columns() {
@@ -96,8 +127,9 @@ public final class Proposal {
                 : List.of();
         upsert = new UpsertSpec(order, Upsert.Format.DEBEZIUM, 0);
         if (!after.declared()) {
-            remarks.add("Debezium's JSON has decimals as strings and dates as numbers. Give those columns their types,"
-                    + " and map them with debezium_decimal() and epoch_days()");
+            remarks.add(
+                    "Debezium's JSON has dates as numbers and, without a schema, decimals as Base64 of no stated scale. Give those columns their types,"
+                            + " and map them with debezium_decimal() and epoch_days()");
         }
     }
 
@@ -113,6 +145,7 @@ public final class Proposal {
         if (shape == Shape.Vague.ONLY_NULLS) {
             remarks.add("'%s' was always null, so check that it is a string".formatted(name));
         }
+        known.add(path);
         Format format = ShapeTypes.formatOf(shape);
         String field = format == Format.PLAIN ? path : format.name().toLowerCase(Locale.ROOT) + "(" + path + ")";
         add(name, ShapeTypes.typeOf(shape, format), isKey, field, usualParent);

@@ -13,6 +13,9 @@ public sealed interface Shape {
     /** A string. Such a column also takes an object or an array, as its JSON text. */
     Scalar TEXT = of(Kind.STRING);
 
+    /** A number of JSON that has a fraction. It is kept exactly or refused, where a double would round it. */
+    Scalar FRACTION = of(ColumnType.decimal(38, 18));
+
     /** An object that keeps gaining keys beyond so many is taken for a map. */
     int MOST_UNDECLARED_FIELDS = 200;
 
@@ -56,6 +59,9 @@ public sealed interface Shape {
             return one;
         }
         if (one instanceof Scalar first && other instanceof Scalar second) {
+            if (first.format() == Format.DEBEZIUM_DECIMAL && second.format() == Format.DEBEZIUM_DECIMAL) {
+                return first.type().scale() > second.type().scale() ? first : second;
+            }
             return wider(first.written(), second.written(), first.outgrowsADouble() || second.outgrowsADouble());
         }
         if (one instanceof Elements first && other instanceof Elements second) {
@@ -92,6 +98,10 @@ public sealed interface Shape {
         }
         if (one.widensTo(other)) {
             return new Scalar(other, Format.PLAIN, other, outgrowsADouble);
+        }
+        if ((one.equals(FRACTION.type()) && other.kind() == Kind.LONG)
+                || (other.equals(FRACTION.type()) && one.kind() == Kind.LONG)) {
+            return FRACTION;
         }
         List<Kind> numbers = List.of(Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
         return numbers.contains(one.kind()) && numbers.contains(other.kind()) && !outgrowsADouble

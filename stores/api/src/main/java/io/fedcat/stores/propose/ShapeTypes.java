@@ -20,6 +20,10 @@ final class ShapeTypes {
         if (shape == Shape.Vague.MIXED) {
             return Format.JSON_TEXT;
         }
+        if (scalarsIn(shape, 0).anyMatch(scalar -> scalar.format() == Format.DEBEZIUM_DECIMAL)
+                && !typeOf(shape, Format.DEBEZIUM_DECIMAL).equals(typeOf(shape, Format.PLAIN))) {
+            return Format.DEBEZIUM_DECIMAL;
+        }
         List<Format> ofTimes = scalarsIn(shape, 0)
                 .filter(scalar -> LogField.isTemporal(scalar.type().kind()))
                 .map(Shape.Scalar::format)

@@ -13,7 +13,9 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.NarrowColumnException;
 import io.fedcat.stores.error.RowTooLongException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,6 +58,9 @@ public final class Projection {
     private final boolean looksIntoPayload;
     private final boolean isOfKey;
 
+    /** Absent unless a column reads {@code record_rest()}. */
+    private final @Nullable FieldUse rest;
+
     /** Threads may race to set it, since any of their immutable values will do. */
     private @Nullable JsonRecords json;
 
@@ -93,6 +98,9 @@ public final class Projection {
         this.logFields = kind == SourceKind.LOG
                 ? this.fields.stream().map(field -> LogField.of(table, field)).toList()
                 : List.of();
+        this.rest = logFields.stream().anyMatch(field -> field.format() == LogField.Format.RECORD_REST)
+                ? new FieldUse(table, source)
+                : null;
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
         this.undecodable = Undecodable.STOP;
         this.types = columns.stream().map(Column::type).toList();
@@ -104,6 +112,7 @@ public final class Projection {
         this.through = null;
         this.looksIntoPayload = whole.looksIntoPayload;
         this.isOfKey = true;
+        this.rest = null;
         this.stampPrefix = whole.stampPrefix;
         this.table = whole.table;
         this.schemaId = whole.schemaId;
@@ -144,6 +153,7 @@ public final class Projection {
         this.through = same.through;
         this.looksIntoPayload = same.looksIntoPayload;
         this.isOfKey = same.isOfKey;
+        this.rest = same.rest;
     }
 
     /** Every column, in the schema's order. */
@@ -206,6 +216,13 @@ public final class Projection {
                         .toList(),
                 null,
                 true);
+    }
+
+    /** No column, but the text of each record that is JSON. */
+    public static Projection ofJsonText(Table table, Source log) {
+        Column whole = new Column(0, "json_text()", ColumnType.of(ColumnType.Kind.STRING), false);
+        return new Projection(
+                table, log, List.of(whole), List.of(new Field(whole.id(), whole.name(), Long.MAX_VALUE, true)));
     }
 
     /** The same columns of a log, whose readers ask before they fail on a record. */
@@ -319,10 +336,15 @@ public final class Projection {
 
     /** {@linkplain #fit Fits} a log's record, and adds it to a batch. */
     public void add(int lane, long position, @Nullable Object[] values, Batch.Builder batch) {
+        add(lane, position, values, batch, false);
+    }
+
+    /** @param areTyped whether a writer's schema gave the values their types */
+    public void add(int lane, long position, @Nullable Object[] values, Batch.Builder batch, boolean areTyped) {
         if (changes != null) {
             changes.prepare(lane, position, values, batch);
         }
-        fit(lane, position, values);
+        fit(lane, position, values, areTyped);
         for (int i = 0; i < values.length; i++) {
             if (values[i] != IN_BATCH) {
                 batch.column(i).set(batch.row(), values[i]);
@@ -340,6 +362,10 @@ public final class Projection {
      * @throws MisfitException if a value is not of its column's type, a key is null, or the row is {@linkplain RowLength too long}
      */
     public void fit(int lane, long position, @Nullable Object[] values) {
+        fit(lane, position, values, false);
+    }
+
+    private void fit(int lane, long position, @Nullable Object[] values, boolean areTyped) {
         if (values.length != size()) {
             throw misfit(lane, position, "expected %d values; found %d".formatted(size(), values.length));
         }
@@ -358,6 +384,12 @@ public final class Projection {
             }
             try {
                 Object plain = stored instanceof Encoded encoded ? encoded.decode(column.type()) : stored;
+                if (rest != null
+                        && plain != null
+                        && stored instanceof Encoded
+                        && logFields.get(i).format() == LogField.Format.RECORD_REST) {
+                    plain = rest.restOf(plain, logFields.get(i).path(), lane, position);
+                }
                 if (plain != null && fields.get(i).wasFloatAt(lane, position)) {
                     values[i] = widenedFloat(plain, column.type());
                 } else {
@@ -366,10 +398,10 @@ public final class Projection {
             } catch (NestedValues.TooLongException e) {
                 throw tooLong(lane, position);
             } catch (IllegalArgumentException e) {
-                throw misfit(
-                        lane,
-                        position,
-                        "in column '%s', %s%s".formatted(column.name(), e.getMessage(), advice(stored, i)));
+                String reason = "in column '%s', %s%s".formatted(column.name(), e.getMessage(), advice(stored, i));
+                throw areTyped && isOfAnotherType(stored, e)
+                        ? new NarrowColumnException(source, lane, position, reason)
+                        : misfit(lane, position, reason);
             }
             length += RowLength.ofValue(values[i]);
         }
@@ -399,6 +431,17 @@ public final class Projection {
                 values[i] = null;
             }
         }
+    }
+
+    /** As against a text that cannot be parsed, or a time that no column can hold. */
+    private static boolean isOfAnotherType(@Nullable Object stored, Throwable why) {
+        for (Throwable cause = why; cause != null; cause = cause.getCause()) {
+            if (cause instanceof ClassCastException
+                    || (cause instanceof ArithmeticException && !(stored instanceof Encoded))) {
+                return true;
+            }
+        }
+        return stored instanceof Number || stored instanceof ByteBuffer || stored instanceof byte[];
     }
 
     private String advice(@Nullable Object stored, int column) {

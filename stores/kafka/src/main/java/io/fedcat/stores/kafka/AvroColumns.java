@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,11 +44,11 @@ final class AvroColumns {
     private AvroColumns() {}
 
     /** Turns what {@link AvroValues} read under a schema into what {@link Projection#fit} takes. */
-    static UnaryOperator<@Nullable Object> adapter(Schema schema, Projection columns, int column) {
+    static UnaryOperator<@Nullable Object> adapter(Schema schema, Projection columns, int column, Renames renames) {
         ColumnType type = columns.types().get(column);
         Format mapped = columns.logFields().get(column).format();
         return type instanceof NestedType
-                ? AvroNesting.adapter(schema, type, mapped)
+                ? new AvroNesting(renames).adapter(schema, type, mapped)
                 : adapter(schema, type.kind(), mapped);
     }
 
@@ -81,9 +82,16 @@ final class AvroColumns {
             if (dropsZone && value instanceof Instant time) {
                 return LocalDateTime.ofInstant(time, ZoneOffset.UTC);
             }
-            return value instanceof UUID && kind == ColumnType.Kind.STRING
-                    ? value.toString()
-                    : Encoded.of(AvroValues.plain(value), format);
+            if (value instanceof UUID && kind == ColumnType.Kind.STRING) {
+                return value.toString();
+            }
+            if (format != Format.PLAIN) {
+                return Encoded.of(AvroValues.plain(value), format);
+            }
+            // A registry lets a field gain a logical type.
+            boolean wantsRaw =
+                    (value instanceof Temporal && Promotions.isNumber(kind)) || kind == ColumnType.Kind.BINARY;
+            return Promotions.of(AvroValues.plain(wantsRaw ? AvroValues.raw(value, schema) : value), kind);
         };
     }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -16,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns Avro's records, arrays and maps into what a nested column takes. A value of another shape stays as it is, and fails to fit. */
 final class AvroNesting {
-    private AvroNesting() {}
+    private final Renames renames;
+
+    AvroNesting(Renames renames) {
+        this.renames = renames;
+    }
 
     /** It follows the column's type, so it ends also for a schema that contains itself. */
-    static UnaryOperator<@Nullable Object> adapter(Schema schema, ColumnType type, Format format) {
+    UnaryOperator<@Nullable Object> adapter(Schema schema, ColumnType type, Format format) {
         if (schema.isUnion()) {
             List<UnaryOperator<@Nullable Object>> branches = schema.getTypes().stream()
                     .map(branch -> adapter(branch, type, format))
@@ -51,12 +56,13 @@ final class AvroNesting {
         return AvroValues::plain;
     }
 
-    private static UnaryOperator<@Nullable Object> ofRecord(Schema schema, ColumnType type, Format format) {
-        Map<String, UnaryOperator<@Nullable Object>> adapters = new HashMap<>();
+    private UnaryOperator<@Nullable Object> ofRecord(Schema schema, ColumnType type, Format format) {
+        Map<String, Function<GenericRecord, @Nullable Object>> adapters = new HashMap<>();
         for (NestedType.Child child : type.children()) {
-            Schema.Field field = schema.getField(child.name());
+            Schema.Field field = renames.field(schema, child.name());
             if (field != null) {
-                adapters.put(child.name(), adapter(field.schema(), child.type(), format));
+                UnaryOperator<@Nullable Object> inner = adapter(field.schema(), child.type(), format);
+                adapters.put(child.name(), record -> inner.apply(record.get(field.pos())));
             }
         }
         return value -> {
@@ -64,7 +70,7 @@ final class AvroNesting {
                 return value;
             }
             Map<String, @Nullable Object> fields = new HashMap<>();
-            adapters.forEach((name, adapter) -> fields.put(name, adapter.apply(record.get(name))));
+            adapters.forEach((name, adapter) -> fields.put(name, adapter.apply(record)));
             return fields;
         };
     }

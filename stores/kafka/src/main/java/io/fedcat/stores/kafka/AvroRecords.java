@@ -2,6 +2,8 @@ package io.fedcat.stores.kafka;
 
 import io.fedcat.model.table.LogField;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
@@ -57,6 +59,7 @@ final class AvroRecords {
             int lane,
             long position,
             Schema schema,
+            Renames renames,
             byte[] value,
             int start,
             int length,
@@ -68,7 +71,7 @@ final class AvroRecords {
         try {
             BitSet later = columns.addedAfter(lane, position);
             steps.computeIfAbsent(later, unseen -> new IdentityHashMap<>())
-                    .computeIfAbsent(schema, unseen -> ofRoot(schema, later))
+                    .computeIfAbsent(schema, unseen -> ofRoot(schema, later, renames))
                     .read(in, values, batch);
             if (!in.isEnd()) {
                 throw new IOException("more follows the record");
@@ -85,28 +88,36 @@ final class AvroRecords {
             }
         } catch (MisfitException e) {
             throw e;
+        } catch (StoreException ofTheRegistry) {
+            throw new UnreadableRecordException(lane, position, ofTheRegistry);
         } catch (IOException | RuntimeException e) {
             // Avro reports bad bytes by exceptions of many kinds.
             throw columns.misfit(lane, position, "expected an Avro record of its schema; " + e);
         }
-        columns.add(lane, position, values, batch);
+        columns.add(lane, position, values, batch, true);
         batch.countRead(length);
     }
 
     /** A bare string, say, would otherwise be a row of nulls. */
-    private Step ofRoot(Schema schema, BitSet later) {
+    private Step ofRoot(Schema schema, BitSet later, Renames renames) {
         if (schema.isUnion()) {
             return oneOf(schema.getTypes().stream()
-                    .map(branch -> ofRoot(branch, later))
+                    .map(branch -> ofRoot(branch, later, renames))
                     .toList());
         }
         List<Wanted> wanted = IntStream.range(0, columns.size())
-                .filter(i -> columns.logFields().get(i).part() == LogField.Part.VALUE && !later.get(i))
+                .filter(i -> columns.logFields().get(i).part() == LogField.Part.VALUE
+                        && !later.get(i)
+                        && columns.logFields().get(i).format() != LogField.Format.RECORD_REST)
                 .mapToObj(i -> new Wanted(
                         i,
                         columns.logFields().get(i).path().isEmpty()
                                 ? null
-                                : columns.logFields().get(i).path()))
+                                : columns.columns().get(i).id() == 0
+                                        ? columns.logFields().get(i).path()
+                                        : renames.pathIn(
+                                                schema,
+                                                columns.logFields().get(i).path())))
                 .toList();
         boolean isWantedWhole = !wanted.isEmpty() && wanted.stream().allMatch(one -> one.path() == null);
         if (schema.getType() != Schema.Type.RECORD && schema.getType() != Schema.Type.NULL && !isWantedWhole) {
@@ -115,22 +126,22 @@ final class AvroRecords {
                         "found a value of the type " + schema.getType().getName());
             };
         }
-        return stepFor(schema, wanted);
+        return stepFor(schema, wanted, renames);
     }
 
     /** It ends for a recursive schema too, since each record takes a name off every path. */
-    private Step stepFor(Schema schema, List<Wanted> wanted) {
+    private Step stepFor(Schema schema, List<Wanted> wanted, Renames renames) {
         if (wanted.isEmpty()) {
             return (in, values, batch) -> AvroValues.skip(schema, in);
         }
         if (schema.isUnion()) {
             return oneOf(schema.getTypes().stream()
-                    .map(branch -> stepFor(branch, wanted))
+                    .map(branch -> stepFor(branch, wanted, renames))
                     .toList());
         }
         if (schema.getType() == Schema.Type.RECORD && wanted.stream().allMatch(one -> one.path() != null)) {
             Step[] fields = schema.getFields().stream()
-                    .map(field -> stepFor(field.schema(), within(field.name(), wanted)))
+                    .map(field -> stepFor(field.schema(), within(field.name(), wanted), renames))
                     .toArray(Step[]::new);
             return (in, values, batch) -> {
                 for (Step field : fields) {
@@ -148,7 +159,7 @@ final class AvroRecords {
         AvroValues.Reader reader = AvroValues.readerOf(schema);
         Wanted[] all = wanted.toArray(Wanted[]::new);
         List<UnaryOperator<@Nullable Object>> adapters = wanted.stream()
-                .map(one -> AvroColumns.adapter(schemaAt(schema, one.path()), columns, one.column()))
+                .map(one -> AvroColumns.adapter(schemaAt(schema, one.path()), columns, one.column(), renames))
                 .toList();
         return (in, values, batch) -> {
             Object value = reader.read(in);

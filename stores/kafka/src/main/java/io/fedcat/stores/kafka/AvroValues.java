@@ -66,6 +66,13 @@ final class AvroValues {
         return value instanceof GenericFixed fixed ? fixed.bytes() : value;
     }
 
+    /** A value without its logical type. */
+    static Object raw(Object value, Schema schema) {
+        LogicalType meaning = schema.getLogicalType();
+        Conversion<?> conversion = meaning == null ? null : WITH_LOGICAL_TYPES.getConversionFor(meaning);
+        return conversion == null ? value : Conversions.convertToRawType(value, schema, meaning, conversion);
+    }
+
     /** Avro's own skipping believes a negative length, and then reads earlier bytes again. */
     static void skip(Schema schema, Decoder in) throws IOException {
         skip(schema, in, 0);

@@ -11,6 +11,8 @@ import io.fedcat.stores.LogTail;
 import io.fedcat.stores.LogWriter;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
@@ -72,7 +74,7 @@ final class KafkaLog implements LogStore {
         this.rangeFetch = new RangeFetch(topic, checks);
         this.tailFetch = new TailFetch(topic, checks);
         this.timeSearch = new TimeSearch(topic);
-        this.schemas = new WriterSchemas(clients.settings());
+        this.schemas = new WriterSchemas(clients.settings(), topicName);
     }
 
     @Override
@@ -222,6 +224,22 @@ final class KafkaLog implements LogStore {
     @Override
     public Optional<String> retentionRisk() {
         return readPolicy().retentionRisk(options);
+    }
+
+    @Override
+    public boolean hasSchemas() {
+        return schemas.mayExist();
+    }
+
+    @Override
+    public boolean isWrittenWithSchemas() {
+        try {
+            return schemas.mayExist() && TopicSampler.namesSchemas(topic);
+        } catch (StoreException e) {
+            OutOfReachException.rethrowFrom(e);
+            // The records were trimmed meanwhile, or the topic is gone, which its writer will report.
+            return false;
+        }
     }
 
     /** Transactions take offsets for their markers, and for what they abort. */

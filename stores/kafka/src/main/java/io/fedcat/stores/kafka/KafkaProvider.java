@@ -58,7 +58,7 @@ public final class KafkaProvider implements LogStore.Provider {
                 location,
                 settings,
                 (topic, options) ->
-                        new TopicSampler(new WriterSchemas(topic.clients().settings())).sample(topic));
+                        new TopicSampler(new WriterSchemas(topic.clients().settings(), topic.name())).sample(topic));
     }
 
     @Override
@@ -72,6 +72,7 @@ public final class KafkaProvider implements LogStore.Provider {
     private static <T> T look(Location location, StoreSettings settings, BiFunction<Topic, TopicOptions, T> question) {
         Address address = Address.of(location, TopicOptions.NAMES);
         TopicOptions options = TopicOptions.of(address);
+        new RegistrySettings(settings.at(location)).requireAllUsed();
         try (Clients clients = new Clients(address, settings.at(location))) {
             return question.apply(new Topic(clients, address.name()), options);
         }

@@ -2,6 +2,7 @@ package io.fedcat.stores.kafka;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** Records in Protobuf, whose fields are the mapping's. A field with dots is a path through messages and maps. */
 final class ProtobufRecords {
     private final Projection columns;
+    private final Renames renames;
 
-    ProtobufRecords(Projection columns) {
+    ProtobufRecords(Projection columns, Renames renames) {
+        this.renames = renames;
         this.columns = columns;
     }
 
@@ -57,11 +61,11 @@ final class ProtobufRecords {
             BitSet later = columns.addedAfter(lane, position);
             for (int i = 0; i < values.length; i++) {
                 LogField field = columns.logFields().get(i);
-                if (field.part() == LogField.Part.VALUE && !later.get(i)) {
-                    Object found = field.path().isEmpty() ? ProtobufValues.of(message) : find(message, field.path());
-                    values[i] = found == null
-                            ? null
-                            : inColumn(found, field.format(), columns.types().get(i));
+                if (field.part() == LogField.Part.VALUE && !later.get(i) && field.format() != Format.RECORD_REST) {
+                    ColumnType column = columns.types().get(i);
+                    values[i] = field.path().isEmpty()
+                            ? inColumn(ProtobufValues.of(message), field.format(), column)
+                            : find(message, field.path(), field.format(), column);
                 }
             }
         } catch (StoreException ofTheSchema) {
@@ -70,7 +74,7 @@ final class ProtobufRecords {
             // Bad bytes, and a well-known type that is out of its range, are reported by exceptions of many kinds.
             throw columns.misfit(lane, position, "expected a Protobuf message of its schema; " + e);
         }
-        columns.add(lane, position, values, batch);
+        columns.add(lane, position, values, batch, true);
         batch.countRead(bytes.remaining());
     }
 
@@ -88,20 +92,95 @@ final class ProtobufRecords {
     }
 
     /** Only what lies on the path is converted, so no other value can fail the record. */
-    private static @Nullable Object find(Message message, String path) {
-
+    private @Nullable Object find(Message message, String path, Format format, ColumnType type) {
         int dot = path.indexOf('.');
-        FieldDescriptor field = message.getDescriptorForType().findFieldByName(dot < 0 ? path : path.substring(0, dot));
+        FieldDescriptor field = renames.field(message.getDescriptorForType(), dot < 0 ? path : path.substring(0, dot));
         if (field == null || dot < 0) {
-            return field == null ? null : ProtobufValues.of(message, field);
+            return field == null ? null : read(message, field, format, type);
         }
         String rest = path.substring(dot + 1);
         boolean isMessage = !field.isRepeated() && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
         if (isMessage && !ProtobufValues.holdsJson(field.getMessageType())) {
             ProtobufValues.requireDefined(message, field);
-            return message.hasField(field) ? find((Message) message.getField(field), rest) : null;
+            return message.hasField(field) ? find((Message) message.getField(field), rest, format, type) : null;
         }
-        return AvroRecords.find(ProtobufValues.of(message, field), rest);
+        return inColumn(AvroRecords.find(ProtobufValues.of(message, field), rest), format, type);
+    }
+
+    /** A field may have become repeated, or have ceased to be. */
+    private @Nullable Object read(Message parent, FieldDescriptor field, Format format, ColumnType type) {
+        ProtobufValues.requireDefined(parent, field);
+        if (!field.isRepeated()) {
+            if (field.hasPresence() && !parent.hasField(field)) {
+                return null;
+            }
+            return type instanceof NestedType.ListOf list && !isJson(field)
+                    ? Collections.singletonList(inner(parent.getField(field), field, format, list.element()))
+                    : one(parent.getField(field), field, format, type);
+        }
+        List<?> items = (List<?>) parent.getField(field);
+        if (field.isMapField() && type instanceof NestedType.MapOf map) {
+            FieldDescriptor key = field.getMessageType().findFieldByNumber(1);
+            FieldDescriptor value = field.getMessageType().findFieldByNumber(2);
+            Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+            for (Object item : items) {
+                Message entry = (Message) item;
+                entries.put(
+                        inNested(String.valueOf(ProtobufValues.single(entry.getField(key), key)), format, map.key()),
+                        inner(entry.getField(value), value, format, map.value()));
+            }
+            return entries;
+        }
+        if (type instanceof NestedType.ListOf list) {
+            return items.stream()
+                    .map(item -> inner(item, field, format, list.element()))
+                    .toList();
+        }
+        if (!field.isMapField() && type.kind() != ColumnType.Kind.STRING && items.size() <= 1) {
+            return items.isEmpty() ? null : one(items.get(0), field, format, type);
+        }
+        return inColumn(ProtobufValues.of(parent, field), format, type);
+    }
+
+    private @Nullable Object inner(Object raw, FieldDescriptor field, Format format, ColumnType type) {
+        return one(raw, field, formatOf(type, format), type);
+    }
+
+    private @Nullable Object one(Object raw, FieldDescriptor field, Format format, ColumnType type) {
+        if (raw instanceof Message message && type instanceof NestedType.Struct && !isJson(field)) {
+            Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+            for (NestedType.Child child : type.children()) {
+                FieldDescriptor own = renames.field(message.getDescriptorForType(), child.name());
+                fields.put(
+                        child.name(),
+                        own == null ? null : read(message, own, formatOf(child.type(), format), child.type()));
+            }
+            return fields;
+        }
+        if (raw instanceof Message message
+                && type.kind() == ColumnType.Kind.BINARY
+                && !ProtobufValues.isWrapper(message.getDescriptorForType())
+                && !isJson(field)) {
+            return message.toByteArray();
+        }
+        boolean wantsNumber = Promotions.isNumber(type.kind()) || type.kind() == ColumnType.Kind.BOOLEAN;
+        Object value = raw instanceof EnumValueDescriptor constant && wantsNumber
+                ? (Object) constant.getNumber()
+                : ProtobufValues.single(raw, field);
+        // JSON's rules hold within a Value.
+        return isJson(field) && value instanceof String && format == Format.PLAIN
+                ? value
+                : inColumn(value, format, type);
+    }
+
+    private static boolean isJson(FieldDescriptor field) {
+        return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                && (ProtobufValues.holdsJson(field.getMessageType())
+                        || field.getMessageType().getFullName().equals("google.protobuf.ListValue"));
+    }
+
+    private static Format formatOf(ColumnType inner, Format ofColumn) {
+        return inner instanceof ScalarType && !ofColumn.gives(inner.kind()) ? Format.PLAIN : ofColumn;
     }
 
     /** A value of another shape stays as it is, and fails to fit. */
@@ -129,7 +208,10 @@ final class ProtobufRecords {
         return entries;
     }
 
-    private static @Nullable Object inColumn(Object value, Format format, ColumnType type) {
+    private static @Nullable Object inColumn(@Nullable Object value, Format format, ColumnType type) {
+        if (value == null) {
+            return null;
+        }
         ColumnType.Kind kind = type.kind();
         if (kind == ColumnType.Kind.NESTED) {
             return inNested(value, format, type);
@@ -141,6 +223,6 @@ final class ProtobufRecords {
         // Protobuf has one type for times with and without a zone.
         return value instanceof Instant time && kind == ColumnType.Kind.TIMESTAMP
                 ? LocalDateTime.ofInstant(time, ZoneOffset.UTC)
-                : Encoded.of(value, format);
+                : format == Format.PLAIN ? Promotions.ofProtobuf(value, kind) : Encoded.of(value, format);
     }
 }

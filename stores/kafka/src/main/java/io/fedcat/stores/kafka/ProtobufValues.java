@@ -107,7 +107,7 @@ final class ProtobufValues {
         return fields;
     }
 
-    private static @Nullable Object single(Object value, FieldDescriptor field) {
+    static @Nullable Object single(Object value, FieldDescriptor field) {
         return switch (ProtobufDialects.typeOf(field)) {
             case STRING ->
                 value instanceof ByteString bytes ? Utf8.decode(bytes.toByteArray(), 0, bytes.size()) : value;

@@ -3,16 +3,28 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
 import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.SchemaAwaitedException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.stores.propose.DeclaredFields;
+import io.fedcat.stores.propose.FieldWatch;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.DecodingTurn;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +44,7 @@ final class RecordDecoder {
             "value.schema.version.id", "",
             "content-type", "avro/binary+");
 
-    private record Named(SchemaName name, WriterSchema schema) {}
+    private record Named(SchemaName name, WriterSchema schema, Renames renames) {}
 
     private final Projection columns;
     private final WriterSchemas schemas;
@@ -46,6 +58,8 @@ final class RecordDecoder {
     /** Kept for one fetch only, since a producer may add a schema with a known fingerprint before it writes the next. */
     private Map<Long, Schema> byFingerprint = Map.of();
 
+    private final Set<Object> shown = new HashSet<>();
+    private final Map<SchemaName, Named> named = new HashMap<>();
     private @Nullable Named last;
 
     RecordDecoder(Projection columns, WriterSchemas schemas) {
@@ -83,13 +97,26 @@ final class RecordDecoder {
         int skipped = inHeader == null && name != null ? name.length() : 0;
         @Nullable Object[] outside = envelopes == null ? null : envelopes.valuesOf(record);
         WriterSchema schema = name == null ? null : schemaOf(name, lane, position);
+        if (columns.undecodable() instanceof FieldWatch watch
+                && !(watch.wantsJson() && (schema == null || schema instanceof WriterSchema.Json))) {
+            if (schema != null && name != null) {
+                show(
+                        watch,
+                        record,
+                        inHeader == null
+                                ? ByteBuffer.wrap(bytes, start + skipped, length - skipped)
+                                : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader)))
+                                        .position(inHeader.length()));
+            }
+            return;
+        }
         try (DecodingTurn ignored = DecodingTurn.await(length)) {
             if (schema instanceof WriterSchema.Protobuf written) {
                 ByteBuffer indexes = inHeader == null
                         ? null
                         : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader)))
                                 .position(inHeader.length());
-                new ProtobufRecords(columns)
+                new ProtobufRecords(columns, requireNonNull(last).renames())
                         .decode(
                                 lane,
                                 position,
@@ -99,10 +126,43 @@ final class RecordDecoder {
                                 outside,
                                 batch);
             } else if (schema instanceof WriterSchema.Avro written) {
-                avro.decode(lane, position, written.schema(), bytes, start + skipped, length - skipped, outside, batch);
+                avro.decode(
+                        lane,
+                        position,
+                        written.schema(),
+                        requireNonNull(last).renames(),
+                        bytes,
+                        start + skipped,
+                        length - skipped,
+                        outside,
+                        batch);
             } else {
                 json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);
             }
+        }
+    }
+
+    /** Shows the last schema's fields, once. One in Protobuf has them in the message to which the indexes lead. */
+    private void show(FieldWatch watch, KafkaRecord record, ByteBuffer indexes) {
+        Named writer = requireNonNull(last);
+        try {
+            DeclaredFields fields = null;
+            Object key = writer.name();
+            if (writer.schema() instanceof WriterSchema.Protobuf written) {
+                Descriptor message = ProtobufRecords.messageOf(written.file(), CodedInputStream.newInstance(indexes));
+                key = message;
+                fields = new WrittenFields.OfProtobuf(message, writer.renames());
+            } else if (writer.schema() instanceof WriterSchema.Avro written) {
+                fields = new WrittenFields.OfAvro(written.schema(), writer.renames());
+            }
+            if (fields != null && !shown.contains(key)) {
+                watch.see(fields);
+                shown.add(key);
+            }
+        } catch (IOException | IndexOutOfBoundsException e) {
+            throw columns.misfit(record.lane(), record.offset(), "expected a Protobuf message of its schema; " + e);
+        } catch (StoreException e) {
+            throw new UnreadableRecordException(record.lane(), record.offset(), e);
         }
     }
 
@@ -132,16 +192,40 @@ final class RecordDecoder {
 
     private WriterSchema schemaOf(SchemaName name, int lane, long position) {
         if (last == null || !last.name().equals(name)) {
-            last = new Named(
+            last = named.computeIfAbsent(
                     name,
-                    find(name, lane, position)
-                            .orElseThrow(() -> columns.misfit(
-                                    lane,
-                                    position,
-                                    "expected a record under a known schema; found another. If it is a producer's new one, add it to the registry"
-                                            + " or the directory")));
+                    unseen -> withRenames(
+                            name,
+                            find(name, lane, position)
+                                    .orElseThrow(() -> columns.misfit(
+                                            lane,
+                                            position,
+                                            "expected a record under a known schema; found another. If it is a producer's new one, add it to the registry"
+                                                    + " or the directory"))));
         }
         return last.schema();
+    }
+
+    private Named withRenames(SchemaName name, WriterSchema schema) {
+        return new Named(name, schema, new Renames(schema, () -> schemas.history(name, part, schema.recordName())));
+    }
+
+    /** Begins the wait for the schemas that a later record seems to name. Returns whether that is of use for more records. */
+    boolean lookAhead(KafkaRecord record) {
+        Stream.of(record.header(schemaHeader), record.key())
+                .filter(Objects::nonNull)
+                .forEach(bytes -> meet(bytes, 0, bytes.length));
+        byte[] value = record.valueArray();
+        if (value != null) {
+            meet(value, record.valueStart(), record.valueLength());
+        }
+        return schemas.mayMeetMore();
+    }
+
+    private void meet(byte[] bytes, int start, int length) {
+        if (SchemaName.atStartOf(bytes, start, length) instanceof SchemaName.Registered name) {
+            var unused = schemas.meet(name);
+        }
     }
 
     private @Nullable SchemaName nameInHeader(KafkaRecord record) {
@@ -179,13 +263,18 @@ final class RecordDecoder {
     private Optional<WriterSchema> find(SchemaName name, int lane, long position) {
         try {
             if (name instanceof SchemaName.Registered registered) {
-                return schemas.registered(registered);
+                return schemas.registered(registered, part);
             }
             long fingerprint = ((SchemaName.Fingerprint) name).fingerprint();
             if (!byFingerprint.containsKey(fingerprint)) {
                 byFingerprint = schemas.byFingerprint();
             }
             return Optional.ofNullable(byFingerprint.get(fingerprint)).map(WriterSchema.Avro::new);
+        } catch (SchemaAwaitedException e) {
+            MisfitException forNow =
+                    columns.misfit(lane, position, "expected a record under a known schema; " + e.getMessage());
+            forNow.initCause(e);
+            throw forNow;
         } catch (StoreException e) {
             // Any stray record may begin as Avro does, so this must not fail the records around it.
             throw new UnreadableRecordException(lane, position, e);

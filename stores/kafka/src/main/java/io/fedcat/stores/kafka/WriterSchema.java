@@ -12,4 +12,13 @@ sealed interface WriterSchema {
 
     /** A JSON Schema only constrains a record, which reads the same without it. */
     record Json() implements WriterSchema {}
+
+    /** What producers call a subject that they name after its records. */
+    default String recordName() {
+        if (this instanceof Protobuf protobuf
+                && !protobuf.file().getMessageTypes().isEmpty()) {
+            return protobuf.file().getMessageTypes().get(0).getFullName();
+        }
+        return this instanceof Avro avro ? avro.schema().getFullName() : "";
+    }
 }

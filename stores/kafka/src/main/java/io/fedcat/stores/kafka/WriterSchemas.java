@@ -1,208 +1,164 @@
 package io.fedcat.stores.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.google.protobuf.Descriptors.FileDescriptor;
-import io.fedcat.model.codec.Json;
-import io.fedcat.model.codec.Omittable;
-import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.SchemaAwaitedException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Finds writers' schemas where the settings say. A schema is absent only if that place was asked, and has none. */
+/** Finds the schemas of one topic's writers where the settings say. A schema is absent only if that place was asked, and has none. */
 final class WriterSchemas {
-    private static final String REGISTRY = "schema.registry.url";
-    private static final String REGISTRY_LOGIN = "basic.auth.user.info";
     private static final String DIRECTORY = "avro.schema.directory";
     /** As either place, it says that no producer names a schema there. A record that seems to is then a bad one. */
     private static final String NONE = "none";
 
-    private static final int TIMEOUT_MS = 30_000;
-    private static final int MAX_REFERENCES = 1000;
+    /** A registry's servers learn of a schema one after the other, so none is believed sooner that there is no such schema. */
+    private static final int UNKNOWN_WAIT_MS = 60_000;
 
-    /** A registry's own codes for a subject, a version and a schema that it does not have. */
-    private static final Set<Integer> NOT_REGISTERED = Set.of(40401, 40402, 40403);
+    private static final int MOST_AWAITED = 100_000;
 
     private final Map<String, String> settings;
-    private final Map<SchemaName.Registered, WriterSchema> byName = new ConcurrentHashMap<>();
+    private final RegistrySettings ofRegistry;
+    private final RegistrySchemas registry;
+    private final @Nullable String topic;
+    private final Map<Asked, RegistrySchemas.Found> found = new ConcurrentHashMap<>();
+    private final Map<String, SubjectHistory> histories = new ConcurrentHashMap<>();
+
+    /** When each name that the registry has not confirmed was first met. Its schema was registered before that, if ever. */
+    private final Map<SchemaName, Long> metAtNanos = new ConcurrentHashMap<>();
+
     private volatile Directory known = new Directory(Map.of(), Map.of());
 
     /** The texts of the files, and what they were parsed as. */
     private record Directory(Map<Path, String> texts, Map<Long, Schema> byFingerprint) {}
 
-    /** A registry's reply, which gives no type for Avro. */
-    record Reply(
-            String schema,
-            @Omittable @JsonProperty("schemaType") @Nullable String type,
-            @Omittable List<Reference> references) {}
+    private record Asked(
+            SchemaName.Registered name, @Nullable String subject) {}
 
-    /** What a registry sends with an error. */
-    record Refusal(@JsonProperty("error_code") int code) {}
-
-    /** Another subject's schema, which defines a type that this one names. */
-    record Reference(String name, String subject, int version) {
-        String path() {
-            return "/subjects/%s/versions/%s"
-                    .formatted(URLEncoder.encode(subject, UTF_8).replace("+", "%20"), version);
-        }
-    }
-
-    WriterSchemas(Map<String, String> settings) {
+    WriterSchemas(Map<String, String> settings, @Nullable String topic) {
         this.settings = settings;
+        this.ofRegistry = new RegistrySettings(settings);
+        this.registry = new RegistrySchemas(new RegistryClient(ofRegistry));
+        this.topic = topic;
     }
 
-    Optional<WriterSchema> registered(SchemaName.Registered name) {
-        if (NONE.equals(settings.get(REGISTRY))) {
-            return Optional.empty();
+    /**
+     * @param part "key" or "value"
+     * @throws SchemaAwaitedException if the registry has none, but may only lag
+     */
+    Optional<WriterSchema> registered(SchemaName.Registered name, String part) {
+        Asked asked = new Asked(name, subjectOf(part));
+        RegistrySchemas.Found cached = found.get(asked);
+        if (cached != null || NONE.equals(required(RegistrySettings.URL))) {
+            return Optional.ofNullable(cached).map(RegistrySchemas.Found::schema);
         }
-        WriterSchema known = byName.get(name);
-        return known == null
-                ? fetch(name.path())
-                        .map(reply -> parse(reply, name))
-                        .map(parsed -> byName.computeIfAbsent(name, absent -> parsed))
-                : Optional.of(known);
+        long metAt = meet(name);
+        int waitMs = ofRegistry.number("unknown.schema.wait.ms", UNKNOWN_WAIT_MS);
+        long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - metAt);
+        Optional<WriterSchema> schema = ask(asked, ageMs >= waitMs);
+        if (schema.isPresent() || ageMs >= waitMs) {
+            return schema;
+        }
+        throw new SchemaAwaitedException(
+                "found %s, which the registry has lacked for %s s. It may lag, so the record counts as bad only after %s s"
+                        .formatted(name.path(), ageMs / 1000, waitMs / 1000),
+                Duration.ofMillis(ageMs));
     }
 
-    private WriterSchema parse(Reply reply, SchemaName.Registered name) {
+    /** As {@link #registered}, but it takes the registry's first answer. No record may be given up on that. */
+    Optional<WriterSchema> registeredNow(SchemaName.Registered name, String part) {
+        return NONE.equals(required(RegistrySettings.URL))
+                ? Optional.empty()
+                : ask(new Asked(name, subjectOf(part)), true);
+    }
+
+    /** Notes that a record has this name, so that the waits for many run side by side. Returns when it was first met. */
+    long meet(SchemaName name) {
+        if (metAtNanos.size() >= 2 * MOST_AWAITED) {
+            long now = System.nanoTime();
+            metAtNanos.values().removeIf(at -> TimeUnit.NANOSECONDS.toMillis(now - at) > 2L * UNKNOWN_WAIT_MS);
+        }
+        return metAtNanos.computeIfAbsent(name, first -> System.nanoTime());
+    }
+
+    boolean mayExist() {
+        return !NONE.equals(settings.get(RegistrySettings.URL)) || !NONE.equals(settings.get(DIRECTORY));
+    }
+
+    /** Whether it is worth noting more names. */
+    boolean mayMeetMore() {
+        return metAtNanos.size() < MOST_AWAITED;
+    }
+
+    /** The versions of the subject that a schema belongs to, oldest first. They are fetched as the stream is used. */
+    Stream<WriterSchema> history(SchemaName name, String part, String recordName) {
+        RegistrySchemas.Found own = name instanceof SchemaName.Registered registered
+                ? found.get(new Asked(registered, subjectOf(part)))
+                : null;
+        if (own == null) {
+            return name instanceof SchemaName.Fingerprint
+                    ? known.byFingerprint().values().stream().map(WriterSchema.Avro::new)
+                    : Stream.empty();
+        }
+        String strategy = strategyOf(part);
+        String usual = strategy.equals("RecordNameStrategy")
+                ? recordName
+                : topic + "-" + (strategy.equals("TopicRecordNameStrategy") ? recordName : part);
+        SubjectHistory history = histories.computeIfAbsent(
+                Objects.requireNonNullElse(own.subject(), usual), subject -> new SubjectHistory(registry, subject));
+        Runnable probe = () -> {
+            var unused = fetch(new Asked((SchemaName.Registered) name, subjectOf(part)), true)
+                    .orElseThrow(() ->
+                            new StoreException("expected the registry to still have a schema that it had; found none"));
+        };
+        return Stream.iterate(0, index -> index + 1)
+                .map(index -> history.at(index, probe))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::get);
+    }
+
+    private Optional<WriterSchema> ask(Asked asked, boolean isLastChance) {
+        return fetch(asked, isLastChance).map(schema -> {
+            histories.values().forEach(SubjectHistory::mayHaveGrown);
+            return found.computeIfAbsent(asked, absent -> schema).schema();
+        });
+    }
+
+    /** Producers that name subjects after their records have none of the topic's. Until the wait ends, its context may only lag. */
+    private Optional<RegistrySchemas.Found> fetch(Asked asked, boolean isLastChance) {
         try {
-            return switch (Objects.requireNonNullElse(reply.type(), "AVRO")) {
-                case "AVRO" -> new WriterSchema.Avro(parseAvro(reply, SchemaFiles.parser(), new HashSet<>()));
-                case "JSON" -> new WriterSchema.Json();
-                case "PROTOBUF" -> new WriterSchema.Protobuf(parseProtobuf(name.path(), name.path(), new HashMap<>()));
-                default ->
-                    throw new StoreException("expected a schema of the type AVRO, JSON or PROTOBUF at %s; found %.100s"
-                            .formatted(name.path(), reply.type()));
-            };
-        } catch (AvroRuntimeException e) {
-            throw new StoreException("could not read the Avro schema at " + name.path(), e);
-        }
-    }
-
-    /** @param seen the references that the parser has been given */
-    private Schema parseAvro(Reply reply, Schema.Parser parser, Set<Reference> seen) {
-        for (Reference reference : reply.references()) {
-            requireFew(seen.size());
-            if (seen.add(reference)) {
-                parseAvro(require(reference.path()), parser, seen);
+            Optional<RegistrySchemas.Found> schema = registry.named(asked.name(), asked.subject());
+            if (schema.isPresent() || asked.subject() == null || !isLastChance) {
+                return schema;
+            }
+        } catch (RegistryClient.Failure e) {
+            if (e.status != HttpURLConnection.HTTP_FORBIDDEN || asked.subject() == null) {
+                throw e;
             }
         }
-        return parser.parse(reply.schema());
+        return registry.named(asked.name(), null);
     }
 
-    /** @param files by their paths in the registry. One that is still being built is empty, so a circle ends. */
-    private FileDescriptor parseProtobuf(String name, String path, Map<String, Optional<FileDescriptor>> files) {
-        requireFew(files.size());
-        files.put(path, Optional.empty());
-        Reply reply = require(path + "?format=serialized");
-        List<FileDescriptor> imported = new ArrayList<>();
-        for (Reference reference : reply.references()) {
-            if (!files.containsKey(reference.path())) {
-                parseProtobuf(reference.name(), reference.path(), files);
-            }
-            files.getOrDefault(reference.path(), Optional.empty()).ifPresent(imported::add);
-        }
-        FileDescriptor file = ProtobufFiles.build(name, reply.schema(), imported);
-        files.put(path, Optional.of(file));
-        return file;
+    private @Nullable String subjectOf(String part) {
+        return topic == null || strategyOf(part).endsWith("RecordNameStrategy") ? null : topic + "-" + part;
     }
 
-    private static void requireFew(int references) {
-        if (references >= MAX_REFERENCES) {
-            throw new StoreException(
-                    "expected a schema with fewer than %d references; found more".formatted(MAX_REFERENCES));
-        }
-    }
-
-    private Reply require(String path) {
-        return fetch(path)
-                .orElseThrow(() -> new StoreException("expected the registry to have %s; found none".formatted(path)));
-    }
-
-    /** From the first of the registry's servers that has it. One may lag behind the others, so it is absent only if all say so. */
-    private Optional<Reply> fetch(String path) {
-        StoreException failure = null;
-        for (RegistryAddress server : RegistryAddress.parseAll(REGISTRY, required(REGISTRY))) {
-            try {
-                Optional<Reply> reply = fetch(server, path, false);
-                if (reply.isPresent()) {
-                    return reply;
-                }
-            } catch (StoreException e) {
-                failure = e;
-            }
-        }
-        if (failure != null) {
-            throw failure;
-        }
-        return Optional.empty();
-    }
-
-    /** @param isUp whether the registry has just answered as one */
-    private Optional<Reply> fetch(RegistryAddress registry, String path, boolean isUp) {
-        String url = registry.url() + path;
-        try {
-            HttpURLConnection http = (HttpURLConnection) URI.create(url).toURL().openConnection();
-            http.setConnectTimeout(TIMEOUT_MS);
-            http.setReadTimeout(TIMEOUT_MS);
-            String login = settings.getOrDefault(REGISTRY_LOGIN, registry.login());
-            if (login != null) {
-                http.setRequestProperty(
-                        "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
-            }
-            if (http.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
-                int code = errorCodeOf(http);
-                if (code == HttpURLConnection.HTTP_NOT_FOUND && path.startsWith(SchemaName.Guid.ROUTE)) {
-                    // So answers a registry from before GUIDs, whose clients send none.
-                    if (!isUp) {
-                        var unused = fetch(registry, new SchemaName.Id(Integer.MAX_VALUE).path(), false);
-                        return fetch(registry, path, true);
-                    }
-                } else if (!NOT_REGISTERED.contains(code)) {
-                    // A proxy that has lost its registry answers 404 too, and so does a wrong URL.
-                    throw new IOException(
-                            "expected a schema, or the registry's error code for an unknown one; found another 404, as from a proxy. Check the registry and its URL");
-                }
-                return Optional.empty();
-            }
-            try (InputStream reply = http.getInputStream()) {
-                return Optional.of(Json.readReply(reply.readAllBytes(), Reply.class));
-            }
-        } catch (IOException | CatalogException e) {
-            throw new StoreException("could not get a schema from " + url, e);
-        }
-    }
-
-    /** It is 0 if the reply is no registry's. */
-    private static int errorCodeOf(HttpURLConnection notFound) throws IOException {
-        try (InputStream body = notFound.getErrorStream()) {
-            return body == null
-                    ? 0
-                    : Json.readReply(body.readAllBytes(), Refusal.class).code();
-        } catch (CatalogException noRefusal) {
-            return 0;
-        }
+    private String strategyOf(String part) {
+        String name = Objects.requireNonNullElse(ofRegistry.get(part + ".subject.name.strategy"), "");
+        return name.substring(name.lastIndexOf('.') + 1);
     }
 
     /** The directory's schemas as they are now. */

@@ -150,7 +150,7 @@ class AvroRecordsTest {
 
     @Test
     void aRunningProcessSeesASecondSchemaWithAKnownFingerprint(@TempDir Path schemas) throws IOException {
-        WriterSchemas ofProcess = new WriterSchemas(Map.of("avro.schema.directory", schemas.toString()));
+        WriterSchemas ofProcess = TestSchemas.of(Map.of("avro.schema.directory", schemas.toString()));
         Files.writeString(schemas.resolve("first.avsc"), WRITTEN.toString());
         decode(new RecordDecoder(EVENTS.all(), ofProcess), EVENTS.all(), at(0, 0, singleObject()));
 
@@ -169,7 +169,7 @@ class AvroRecordsTest {
     }
 
     private static RecordDecoder records(Map<String, String> settings) {
-        return new RecordDecoder(EVENTS.all(), new WriterSchemas(settings));
+        return new RecordDecoder(EVENTS.all(), TestSchemas.of(settings));
     }
 
     static Row decode(RecordDecoder decoder, Projection columns, ConsumerRecord<byte[], byte[]> record) {
@@ -213,6 +213,7 @@ class AvroRecordsTest {
                         0,
                         0,
                         envelope,
+                        new Renames(new WriterSchema.Avro(envelope), Stream::empty),
                         bytes.getBytes(UTF_8),
                         0,
                         bytes.length(),

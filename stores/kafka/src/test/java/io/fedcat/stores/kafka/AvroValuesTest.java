@@ -62,7 +62,6 @@ class AvroValuesTest {
             long,   none,                   02,                   timestamptz
             long,   timestamp-millis,       02,                   timestamp
             long,   local-timestamp-millis, 02,                   timestamptz
-            long,   timestamp-millis,       02,                   long
             int,    time-millis,            01,                   time
             long,   none,                   8080808010,           int
             bytes,  big-decimal,            0afeffffff0f,         'decimal(9,2)'
@@ -165,7 +164,7 @@ class AvroValuesTest {
         Source log = any.sources().get(0).with(List.of(new Field(1, field, 1, true)), MarkChain.NONE);
         List<Column> columns = List.of(new Column(1, "value", ColumnType.parse(columnType), false));
         Table table = new Table(any.name(), any.id(), 1, new io.fedcat.model.schema.Schema(1, columns), List.of(log));
-        WriterSchemas schemas = new WriterSchemas(Map.of("avro.schema.directory", dir.toString()));
+        WriterSchemas schemas = TestSchemas.of(Map.of("avro.schema.directory", dir.toString()));
         Projection projection = Projection.all(table, log);
         return AvroRecordsTest.decode(
                         new RecordDecoder(projection, schemas),

@@ -166,7 +166,8 @@ class RecordDecoderTest {
         both.parse(inner);
 
         assertThat(read(join(id(70), new byte[] {14, 2}))).isEqualTo(List.of(7L, "B"));
-        assertThat(new WriterSchemas(Map.of("avro.schema.directory", dir.toString())).byFingerprint())
+        assertThat(TestSchemas.of(Map.of("avro.schema.directory", dir.toString()))
+                        .byFingerprint())
                 .containsKey(SchemaNormalization.parsingFingerprint64(both.parse(outer)));
     }
 
@@ -216,7 +217,7 @@ class RecordDecoderTest {
         register("/schemas/ids/87", Map.of("schema", """
         {"type": "record", "name": "R", "fields": [{"name": "parts", "type": {"type": "map", "values": %s}}]}""".formatted(OTHER)));
         Object found = TopicSamplerTest.read(
-                new WriterSchemas(Map.of("schema.registry.url", url())),
+                TestSchemas.of(Map.of("schema.registry.url", url())),
                 AvroRecordsTest.at(0, 0, join(id(87), new byte[] {2, 6, 'a', '.', 'b', 14, 0})),
                 "parts.a.b",
                 "struct<id: long>");
@@ -256,7 +257,7 @@ class RecordDecoderTest {
                         new io.fedcat.model.schema.Schema(1, List.of(added)),
                         List.of(log)),
                 log);
-        RecordDecoder decoder = new RecordDecoder(columns, new WriterSchemas(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(columns, TestSchemas.of(Map.of("schema.registry.url", url())));
 
         for (byte[] value :
                 List.of(join(id(83), HexFormat.of().parseHex("000a020863")), join(id(84), new byte[] {0}))) {
@@ -271,7 +272,7 @@ class RecordDecoderTest {
     void aChainOfAvroRecordsIsReadUpToItsLimit(String field) {
         register("/schemas/ids/85", Map.of("schema", """
         {"type": "record", "name": "E", "fields": [{"name": "cause", "type": ["null", "E"]}]}"""));
-        WriterSchemas schemas = new WriterSchemas(Map.of("schema.registry.url", url()));
+        WriterSchemas schemas = TestSchemas.of(Map.of("schema.registry.url", url()));
         IntConsumer readChain = depth -> TopicSamplerTest.read(
                 schemas,
                 AvroRecordsTest.at(0, 0, join(id(85), HexFormat.of().parseHex("02".repeat(depth) + "00"))),
@@ -295,7 +296,7 @@ class RecordDecoderTest {
                 new io.fedcat.model.schema.Schema(1, key, new UpsertSpec(List.of(), null, 0).in(plain), plain.layout());
         Projection columns = ChangeRecords.of(new Table(TableName.parse("a.b"), 1, 1, keyed, List.of(log)), log)
                 .decoded();
-        RecordDecoder decoder = new RecordDecoder(columns, new WriterSchemas(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(columns, TestSchemas.of(Map.of("schema.registry.url", url())));
 
         assertThat(AvroRecordsTest.decode(
                                 decoder,
@@ -307,8 +308,8 @@ class RecordDecoderTest {
 
     @Test
     void aServerThatLagsMakesNoSchemaUnknown() {
-        assertThat(new WriterSchemas(Map.of("schema.registry.url", url() + "/lagging, " + url()))
-                        .registered(new SchemaName.Id(4)))
+        assertThat(TestSchemas.of(Map.of("schema.registry.url", url() + "/lagging, " + url()))
+                        .registered(new SchemaName.Id(4), "value"))
                 .isPresent();
     }
 
@@ -324,7 +325,7 @@ class RecordDecoderTest {
     @Test
     void aUnionOfRecordsIsProposedWithTheFieldsOfAll() {
         register("/schemas/ids/82", Map.of("schema", "[%s, %s]".formatted(OTHER, MEANT)));
-        TopicSampler sampler = new TopicSampler(new WriterSchemas(Map.of("schema.registry.url", url())));
+        TopicSampler sampler = new TopicSampler(TestSchemas.of(Map.of("schema.registry.url", url())));
         sampler.add(new KafkaRecord.Consumed(AvroRecordsTest.at(0, 0, join(id(82), new byte[] {0, 2}))));
 
         assertThat(sampler.result(1).valueFields()).containsOnlyKeys("id", "a", "b", "c", "d");
@@ -364,8 +365,8 @@ class RecordDecoderTest {
         });
         register("/schemas/ids/71", Map.of("schema", "{}", "schemaType", "JSON"));
 
-        assertThat(new WriterSchemas(Map.of("schema.registry.url", url() + "/broken, " + url()))
-                        .registered(new SchemaName.Id(71)))
+        assertThat(TestSchemas.of(Map.of("schema.registry.url", url() + "/broken, " + url()))
+                        .registered(new SchemaName.Id(71), "value"))
                 .isPresent();
     }
 
@@ -399,7 +400,7 @@ class RecordDecoderTest {
         register("/schemas/ids/73", Map.of("schema", "\"string\""));
         Projection columns =
                 EVENTS.add(9, "outside", type).map("outside", field).only("id", "outside");
-        RecordDecoder decoder = new RecordDecoder(columns, new WriterSchemas(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(columns, TestSchemas.of(Map.of("schema.registry.url", url())));
         RecordHeaders headers = new RecordHeaders();
         headers.add("trace", "0".getBytes(UTF_8)).add("trace", "1000".getBytes(UTF_8));
 
@@ -440,7 +441,7 @@ class RecordDecoderTest {
 
     private @Nullable Object readProtobuf(String hex, String field, String type) {
         return TopicSamplerTest.read(
-                new WriterSchemas(Map.of("schema.registry.url", url())),
+                TestSchemas.of(Map.of("schema.registry.url", url())),
                 AvroRecordsTest.at(0, 0, join(id(83), HexFormat.of().parseHex("00" + hex))),
                 field,
                 type);
@@ -459,8 +460,7 @@ class RecordDecoderTest {
     }
 
     private List<?> read(ConsumerRecord<byte[], byte[]> record) {
-        RecordDecoder decoder =
-                new RecordDecoder(EVENTS.all(), new WriterSchemas(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(EVENTS.all(), TestSchemas.of(Map.of("schema.registry.url", url())));
         return AvroRecordsTest.decode(decoder, EVENTS.all(), record).values();
     }
 

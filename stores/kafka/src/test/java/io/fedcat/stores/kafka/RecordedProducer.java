@@ -44,7 +44,7 @@ final class RecordedProducer implements AutoCloseable {
     }
 
     WriterSchemas schemas() {
-        return new WriterSchemas(Map.of(
+        return TestSchemas.of(Map.of(
                 "schema.registry.url",
                 "http://localhost:" + registry.getAddress().getPort()));
     }
@@ -69,8 +69,8 @@ final class RecordedProducer implements AutoCloseable {
     private void serve(String path, JsonNode subject) {
         registry.createContext(path, exchange -> {
             byte[] reply = !subject.path("schemaType").asText().equals("PROTOBUF")
-                            || "format=serialized"
-                                    .equals(exchange.getRequestURI().getQuery())
+                            || String.valueOf(exchange.getRequestURI().getQuery())
+                                    .contains("format=serialized")
                     ? subject.toString().getBytes(UTF_8)
                     : Json.write(Map.of("schemaType", "PROTOBUF", "schema", "syntax = \"proto3\";"));
             exchange.sendResponseHeaders(200, reply.length);

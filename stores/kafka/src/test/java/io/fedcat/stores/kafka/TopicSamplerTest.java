@@ -33,11 +33,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TopicSamplerTest {
-    private static final WriterSchemas NO_SCHEMAS = new WriterSchemas(Map.of());
+    private static final WriterSchemas NO_SCHEMAS = TestSchemas.of(Map.of());
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {"a": 1} ; {"a": 1.5} ; {"a": null, "b": true}           | a double, b boolean
+            {"a": 1} ; {"a": 1.5} ; {"a": null, "b": true}           | a decimal(38,18), b boolean
             {"a": "2027-01-04"} ; {"b": "2027-01-04 16:30:00+01"}    | a date, b timestamptz
             {"a": "2027-01-04"} ; {"a": "soon"}                      | a string
             {"sentAt": 1799300001000, "seat": 1799300001000}         | sentAt timestamptz epoch_millis(sentAt), seat long
@@ -46,17 +46,29 @@ class TopicSamplerTest {
             {"m": {"ts": 1799300001, "day": "2027-01-04"}}           | m struct<ts: long, day: date>
             {"a": [{"x": 1}, {"y": []}]} ; {"a": []}                 | a list<struct<x: long, y: list<string>>>
             {"a": {"en-GB": 1}} ; {"a": {"de": 2}}                   | a map<string, long>
-            {"a": 1} ; {"a": 9007199254740993} ; {"a": 1.5}          | a string json_text(a)
-            {"ts": 1799300001} ; {"ts": 0} ; {"ts": 1799300001.5}    | ts double
-            {"ts": 1799300001000000001} ; {"ts": 0.5}                | ts string json_text(ts)
+            {"a": 1} ; {"a": 9007199254740993} ; {"a": 1.5}          | a decimal(38,18)
+            {"ts": 1799300001} ; {"ts": 0} ; {"ts": 1799300001.5}    | ts decimal(38,18)
+            {"ts": 1799300001000000001} ; {"ts": 0.5}                | ts decimal(38,18)
             {"a": 1} ; {"a": "one"}                                  | a string json_text(a)
             {"a": {"x": [1, "one"], "y": {}}}                        | a struct<x: string, y: string>
             {"a": 123456789012345678901, "b": 0.1234567890123456789} | a string json_text(a), b string json_text(b)
             {"a b": 1, "A.B": 2, "1st": 3, "record_key()": 4}        | a_b long a b, A_B_2 long A.B, _1st long 1st
             {"schema": {}, "payload": {"id": 1}}                     | id long payload.id
+            {"a": 0.30000000000000004}                               | a string json_text(a)
             """)
     void jsonIsJudgedByItsValues(String records, String expected) {
         assertThat(columnsFor(NO_SCHEMAS, json(Stream.of(records.split(";"))))).isEqualTo(expected);
+    }
+
+    @Test
+    void connectsSchemaTellsDecimalsFromStrings() {
+        String record = """
+                {"schema": {"type": "struct", "fields": [{"field": "w", "type": "double"},
+                  {"field": "fee", "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}}]},
+                 "payload": {"fee": "BNI=", "w": 0.5}}""";
+
+        assertThat(columnsFor(NO_SCHEMAS, json(Stream.of(record))))
+                .isEqualTo("fee decimal(38,2) debezium_decimal(payload.fee), w double payload.w");
     }
 
     @Test
@@ -102,7 +114,7 @@ class TopicSamplerTest {
                 .encode(record)
                 .array();
 
-        WriterSchemas schemas = new WriterSchemas(Map.of("avro.schema.directory", dir.toString()));
+        WriterSchemas schemas = TestSchemas.of(Map.of("avro.schema.directory", dir.toString()));
         assertThat(columnsFor(schemas, List.of(AvroRecordsTest.at(0, 0, bytes))))
                 .isEqualTo(expected);
     }
@@ -123,7 +135,8 @@ class TopicSamplerTest {
     void aRecordThatNamesAJsonSchemaIsJudgedByItsValues() throws IOException {
         try (RecordedProducer producer = new RecordedProducer("json-schema-orders.json")) {
             assertThat(columnsFor(producer.schemas(), producer.records()))
-                    .isEqualTo("id long, note string, at timestamptz, items list<struct<sku: string, price: double>>");
+                    .isEqualTo(
+                            "id long, note string, at timestamptz, items list<struct<sku: string, price: decimal(38,18)>>");
             assertThat(producer.records())
                     .map(record -> read(producer.schemas(), record, "note", "string"))
                     .containsExactly("é", "é");
@@ -159,6 +172,9 @@ class TopicSamplerTest {
         List<String> columns = new ArrayList<>();
         for (ColumnSpec column : proposal.columns()) {
             String field = proposal.mapping().getOrDefault(column.name(), column.name());
+            if (field.startsWith("record_rest(")) {
+                continue;
+            }
             long values = records.stream()
                     .map(record -> read(schemas, record, field, column.type().toString()))
                     .filter(Objects::nonNull)

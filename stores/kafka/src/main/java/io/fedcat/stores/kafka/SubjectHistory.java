@@ -1,0 +1,72 @@
+package io.fedcat.stores.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The versions of a subject, oldest first. It asks for each only once it is needed. Any number of threads may use it. */
+final class SubjectHistory {
+    /** For so long it is believed that no later version exists. A newer writer's own schema needs no history to be read. */
+    private static final Duration END_KEPT_FOR = Duration.ofMinutes(1);
+
+    private final RegistrySchemas registry;
+    private final String subject;
+    private final List<WriterSchema> versions = new ArrayList<>();
+    private int next = 1;
+    private long endKeptUntilNanos = System.nanoTime();
+
+    SubjectHistory(RegistrySchemas registry, String subject) {
+        this.registry = registry;
+        this.subject = subject;
+    }
+
+    /** A schema that is new to this process may be a later version. */
+    synchronized void mayHaveGrown() {
+        endKeptUntilNanos = System.nanoTime();
+    }
+
+    /** @param probe throws unless the registry gives a schema by its id */
+    synchronized Optional<WriterSchema> at(int index, Runnable probe) {
+        while (index >= versions.size() && System.nanoTime() - endKeptUntilNanos >= 0) {
+            Optional<WriterSchema> version = nextIfOffered(probe);
+            version.ifPresent(versions::add);
+            if (version.isEmpty()) {
+                endKeptUntilNanos = System.nanoTime() + END_KEPT_FOR.toNanos();
+            }
+        }
+        return index < versions.size() ? Optional.of(versions.get(index)) : Optional.empty();
+    }
+
+    /** Consumers need only ids, so a gateway or a login may offer no more. That is believed if it refuses before and after giving one. */
+    private Optional<WriterSchema> nextIfOffered(Runnable probe) {
+        for (boolean isUp = false; ; isUp = true) {
+            try {
+                return next();
+            } catch (RegistryClient.Failure e) {
+                if (e.isOverload()) {
+                    throw e;
+                }
+                if (isUp) {
+                    return Optional.empty();
+                }
+                probe.run();
+            }
+        }
+    }
+
+    private Optional<WriterSchema> next() {
+        int number = next;
+        Optional<RegistrySchemas.Found> found = registry.version(subject, number);
+        if (found.isEmpty()) {
+            // Versions that were deleted for good leave gaps.
+            number = registry.versions(subject).stream()
+                    .filter(listed -> listed >= next)
+                    .findFirst()
+                    .orElse(0);
+            found = number == 0 ? found : registry.version(subject, number);
+        }
+        next = found.isPresent() ? number + 1 : next;
+        return found.map(RegistrySchemas.Found::schema);
+    }
+}

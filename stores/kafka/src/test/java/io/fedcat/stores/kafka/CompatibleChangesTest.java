@@ -1,0 +1,220 @@
+package io.fedcat.stores.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.table.NewFields;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.NarrowColumnException;
+import io.fedcat.stores.propose.FieldWatch;
+import io.fedcat.stores.row.Batch;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaCompatibility;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A column that was made for one version of a schema reads each compatible version as the format's own library would. */
+class CompatibleChangesTest {
+    private static final Map<String, Object> AVRO_VALUES = Map.of(
+            "int",
+            7,
+            "long",
+            7L,
+            "float",
+            7f,
+            "double",
+            7d,
+            "string",
+            "MSKU1234",
+            "bytes",
+            ByteBuffer.wrap("MSKU1234".getBytes(UTF_8)),
+            "boolean",
+            true);
+
+    private final StandInRegistry registry = new StandInRegistry();
+
+    CompatibleChangesTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        registry.close();
+    }
+
+    @Test
+    void eachOfAvrosPromotionsReadsInBothDirectionsAndAtAnyDepth() throws IOException {
+        int pairs = 0;
+        for (String column : AVRO_VALUES.keySet()) {
+            for (String writer : AVRO_VALUES.keySet()) {
+                if (resolves(column, writer) || resolves(writer, column)) {
+                    pairs++;
+                    String type = column.replace("bytes", "binary");
+                    Object expected = AVRO_VALUES.get(column);
+                    Object sent = Objects.requireNonNull(AVRO_VALUES.get(writer));
+                    assertThat(avro("'%s'".formatted(writer), sent, type))
+                            .as("%s as %s", writer, column)
+                            .isEqualTo(expected);
+                    assertThat(avro("['null', '%s']".formatted(writer), sent, type))
+                            .isEqualTo(expected);
+                    assertThat(avro(
+                                    "{'type': 'array', 'items': '%s'}".formatted(writer),
+                                    List.of(sent),
+                                    "list<%s>".formatted(type)))
+                            .isEqualTo(List.of(expected));
+                    assertThat(avro(
+                                    "{'type': 'map', 'values': '%s'}".formatted(writer),
+                                    Map.of("k", sent),
+                                    "map<string, %s>".formatted(type)))
+                            .isEqualTo(Map.of("k", expected));
+                }
+            }
+        }
+        assertThat(pairs).isEqualTo(21);
+    }
+
+    @Test
+    void aNumberMayGainALogicalType() throws IOException {
+        assertThat(avro("{'type': 'long', 'logicalType': 'timestamp-millis'}", 1500L, "long"))
+                .isEqualTo(1500L);
+        assertThat(avro("{'type': 'int', 'logicalType': 'date'}", 3, "int")).isEqualTo(3);
+    }
+
+    @Test
+    void aSoundValueThatItsColumnCannotTakeIsNoBadRecord() {
+        assertThatExceptionOfType(NarrowColumnException.class).isThrownBy(() -> avro("'long'", 1L << 40, "int"));
+        assertThatExceptionOfType(NarrowColumnException.class).isThrownBy(() -> avro("'double'", 0.5, "long"));
+        assertThatExceptionOfType(NarrowColumnException.class)
+                .isThrownBy(() -> avro("'bytes'", ByteBuffer.wrap(new byte[] {-1}), "string"));
+        assertThatExceptionOfType(NarrowColumnException.class)
+                .isThrownBy(() -> avro("{'type': 'array', 'items': 'long'}", List.of(1L << 40), "list<int>"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "INT32 UINT32 INT64 UINT64 BOOL ENUM, 01",
+        "SINT32 SINT64, 02",
+        "FIXED32 SFIXED32, 01000000",
+        "FIXED64 SFIXED64, 0100000000000000"
+    })
+    void protobufsNumbersOfOneEncodingReadAsEachOther(String types, String one) throws IOException {
+        String tag = one.length() == 2 ? "08" : one.length() == 8 ? "0d" : "09";
+        Map<String, Object> columns = Map.of("int", 1, "long", 1L, "decimal(20,0)", BigDecimal.ONE, "boolean", true);
+        for (String writer : types.split(" ", -1)) {
+            int id = registry.add("""
+                    enum_type {name: 'K' value {name: 'A' number: 0} value {name: 'B' number: 1}}
+                    message_type {name: 'M' field {name: 'v' number: 1 type: TYPE_%s %s}}""".formatted(writer, writer.equals("ENUM") ? "type_name: '.K'" : ""));
+            columns.forEach((column, expected) -> {
+                assertThat(protobuf(id, tag + one, "v", column))
+                        .as("%s as %s", writer, column)
+                        .isEqualTo(expected);
+                assertThat(protobuf(id, tag + one, "v", "list<%s>".formatted(column)))
+                        .isEqualTo(List.of(expected));
+            });
+        }
+    }
+
+    @Test
+    void protobufsTextBytesAndMessagesReadAsEachOther() throws IOException {
+        for (String writer : List.of("STRING", "BYTES")) {
+            int id = registry.add(
+                    "message_type {name: 'M' field {name: 'v' number: 1 type: TYPE_%s}}".formatted(writer));
+            assertThat(protobuf(id, "0a0441424344", "v", "string")).isEqualTo("ABCD");
+            assertThat(protobuf(id, "0a0441424344", "v", "binary")).isEqualTo(ByteBuffer.wrap("ABCD".getBytes(UTF_8)));
+        }
+        int id = registry.add(
+                "message_type {name: 'M' field {name: 'v' number: 1 type_name: '.M'} field {name: 'n' number: 2 type: TYPE_INT32}}");
+        assertThat(protobuf(id, "0a021001", "v", "binary")).isEqualTo(ByteBuffer.wrap(new byte[] {16, 1}));
+    }
+
+    @Test
+    void aRenamedProtobufFieldIsReadByEitherNameWhicheverRecordComesFirst() throws IOException {
+        String schema =
+                "message_type {name: 'M' field {name: '%s' number: 1 type: TYPE_INT64} field {name: '%s' number: 2 type_name: '.M'}}";
+        for (int id : List.of(
+                registry.add(schema.formatted("weight", "part")), registry.add(schema.formatted("kg", "piece")))) {
+            for (String name : List.of("weight", "kg")) {
+                assertThat(protobuf(id, "0850", name, "long")).isEqualTo(80L);
+                assertThat(protobuf(id, "12020850", "part." + name, "long")).isEqualTo(80L);
+                assertThat(protobuf(id, "12020850", "piece", "struct<%s: long>".formatted(name)))
+                        .isEqualTo(Map.of(name, 80L));
+            }
+            assertThat(protobuf(id, "0850", "never", "long")).isNull();
+        }
+    }
+
+    @Test
+    void anAvroAliasIsReadByEitherName() {
+        String schema =
+                "{'type': 'record', 'name': 'R', 'fields': [{'name': 'part', 'type': {'type': 'record', 'name': 'P', 'fields': [{%s, 'type': 'long'}]}}]}";
+        for (int id : List.of(
+                registry.add(parse(schema.formatted("'name': 'weight'"))),
+                registry.add(parse(schema.formatted("'name': 'kg', 'aliases': ['weight']"))))) {
+            for (String name : List.of("weight", "kg")) {
+                assertThat(read(id, new byte[] {14}, "part." + name, "long")).isEqualTo(7L);
+                assertThat(read(id, new byte[] {14}, "part", "struct<%s: long>".formatted(name)))
+                        .isEqualTo(Map.of(name, 7L));
+            }
+        }
+    }
+
+    @Test
+    void aRenamedFieldIsNoNewOneEvenIfItIsLeftOut() throws IOException {
+        String schema =
+                "message_type {name: 'M' field {name: '%s' number: 1 type: TYPE_STRING} field {name: '%s' number: 2 type: TYPE_STRING} %s}";
+        registry.add(schema.formatted("note", "email", ""));
+        int id = registry.add(schema.formatted("remark", "mail", "field {name: 'coupon' number: 3 type: TYPE_STRING}"));
+        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
+        FieldWatch watch = new FieldWatch(
+                events.table(),
+                events.source().taking(new NewFields(NewFields.Policy.ADD, List.of("email"), List.of(), 0)),
+                false);
+
+        new RecordDecoder(watch.columns(), registry.schemas())
+                .decode(
+                        new KafkaRecord.Consumed(StandInRegistry.record(id, new byte[] {0})),
+                        Batch.Builder.of(watch.columns().types(), 1, 0));
+
+        assertThat(watch.addable()).containsOnlyKeys("coupon");
+    }
+
+    private static boolean resolves(String reader, String writer) {
+        return SchemaCompatibility.checkReaderWriterCompatibility(parse("'" + reader + "'"), parse("'" + writer + "'"))
+                        .getType()
+                == SchemaCompatibility.SchemaCompatibilityType.COMPATIBLE;
+    }
+
+    private static Schema parse(String text) {
+        return new Schema.Parser().parse(text.replace('\'', '"'));
+    }
+
+    private @Nullable Object avro(String writer, Object value, String column) throws IOException {
+        Schema schema =
+                parse("{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', 'type': %s}]}".formatted(writer));
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        new GenericDatumWriter<>(schema.getField("v").schema())
+                .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
+        return read(registry.add(schema), bytes.toByteArray(), "v", column);
+    }
+
+    private @Nullable Object protobuf(int id, String hex, String field, String column) {
+        return read(id, HexFormat.of().parseHex("00" + hex), field, column);
+    }
+
+    private @Nullable Object read(int id, byte[] body, String field, String column) {
+        return TopicSamplerTest.read(registry.schemas(), StandInRegistry.record(id, body), field, column);
+    }
+}
