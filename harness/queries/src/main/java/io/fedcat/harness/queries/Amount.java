@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries;
 
-import java.lang.annotation.Target;
 import io.fedcat.model.codec.Omittable;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -35,15 +35,15 @@ public abstract class Benchmark implements Callable<Integer> {
             // A bad path fails now instead of after the run, and an old report cannot pass for this run's.
             Files.writeString(reportFile, "");
         }
-        Report report;
         try (Testbed testbed = new Testbed(parent, spec.commandLine().getErr())) {
-            report = run(testbed);
+            Report report = run(testbed);
+            // First, since it takes minutes to delete the files of a hundred thousand tables.
+            spec.commandLine().getOut().print(report.text());
+            spec.commandLine().getOut().flush();
+            if (reportFile != null) {
+                Files.write(reportFile, Json.write(report));
+            }
+            return report.wrong().isEmpty() ? 0 : 1;
         }
-        spec.commandLine().getOut().print(report.text());
-        spec.commandLine().getOut().flush();
-        if (reportFile != null) {
-            Files.write(reportFile, Json.write(report));
-        }
-        return report.wrong().isEmpty() ? 0 : 1;
     }
 }

@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries;
 
-import java.lang.annotation.Target;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
 import java.nio.charset.StandardCharsets;

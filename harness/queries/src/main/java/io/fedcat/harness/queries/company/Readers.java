@@ -62,9 +62,12 @@ final class Readers implements AutoCloseable {
 
     /** Loads the table from the front, counts its manifests' rows, and returns the {@link System#nanoTime} of the reply. */
     long load(Topic topic, PinnedCut earlier) throws IOException {
+        // Its own await() would throw a timeout as an undeclared checked exception.
         Buffer reply = front.get(ServedSnapshot.pathOf(topic.table))
                 .timeout(patience.get().toMillis(), TimeUnit.MILLISECONDS)
-                .await();
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
         long atNanos = System.nanoTime();
         ServedSnapshot snapshot = ServedSnapshot.in(reply);
         CompletableFuture<LaneVector> ends = endsAt(topic, snapshot.version(), earlier);

@@ -86,7 +86,6 @@ final class Run {
             });
             boolean collapsed = offerTheLoad(clock);
             Duration allowed = workload.allowed(workload.sweepSeconds);
-            testbed.say("checking each live table");
             if (!collapsed) {
                 failIfBehind(CatchUp.of(
                         "the end",
@@ -236,6 +235,7 @@ final class Run {
         all.addAll(idle.subList(0, Math.min(IDLE_TABLES_IN_A_SWEEP, idle.size())));
         Collections.shuffle(all, new Random(workload.seed));
         long began = System.nanoTime();
+        testbed.say("reading %s tables whole, by %s".formatted(all.size(), service));
         LongAdder met = new LongAdder();
         SideBySide.each(all, SWEEPERS, topic -> {
             try {

@@ -153,6 +153,7 @@ final class Run {
         testbed.onClose(files::close);
         SlowS3 proxy = deployment.slowS3.orElseThrow();
         proxy.standIn(files::answer);
+        testbed.onClose(() -> proxy.standIn(request -> false));
         HistoryWriter writer = new HistoryWriter(history, deployment, files, context, cuts.fresh());
         if (history.own() > 0) {
             writer.writeOwnFiles(catalog);
