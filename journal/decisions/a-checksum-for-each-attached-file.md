@@ -1,6 +1,6 @@
 # A checksum for each attached file
 
-Date: 2027-01-10. Area: stores.
+Date: 2027-01-10. Area: stores. Status: in use.
 
 **Problem.** A cut had the sums of 2,048 groups of files. Only the owner's manifests said which files a sum was of, so an expiry [let damage in](../bugs/stores/a-follower-takes-damage-for-sound-after-an-expiry.md),
 and a removed, damaged file [failed its group for good](../bugs/stores/a-removed-damaged-file-fails-its-group.md). With 300,000 files, a reader also read about 146 to use one. The sizes below are calculated.

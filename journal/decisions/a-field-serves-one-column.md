@@ -1,6 +1,6 @@
 # A field serves one column
 
-Date: 2027-01-10.
+Date: 2027-01-10. Area: catalog. Status: in use.
 
 **Problem.** Debezium sends a column only under its name. A column that was dropped and added again got the same field, and showed the former one's values in three ways:
 a change that was not published yet (keyed/42), a replay after the log was trimmed (keyed/45), and a change that first arrived after the add. Scripts showed the first two.

@@ -1,6 +1,6 @@
 # Closing a snapshot to plain readers
 
-Date: 2027-01-10. Area: stores.
+Date: 2027-01-10. Area: stores. Status: in use.
 
 **Problem.** A file store that was opened as plain Iceberg [showed deleted rows](../bugs/stores/plain-iceberg-showed-deleted-rows.md). The options were judged from the code, and only the last was built.
 

@@ -1,6 +1,6 @@
 # A named ingest keeps its note
 
-Date: 2027-01-10. Area: workers.
+Date: 2027-01-10. Area: workers. Status: in use.
 
 **Problem.** A review ran `ingest --id job-1` twice, and got 6 rows for 3. A scheduler that loses an exit code does that, and so does a kill during the last commit.
 

@@ -1,6 +1,6 @@
 # An inherited table's past is unknown
 
-Date: 2027-01-10.
+Date: 2027-01-10. Area: catalog. Status: in use.
 
 **Problem.** Six open bugs and four limits had one cause: an earlier release had not recorded something, and this one guessed it. Each guess had a script that showed it wrong:
 recovery/57 and 59, keyed/40, outside/33 and leads/45. Each earlier fix had added evidence, such as the times of files or counts of lost rows, and left a narrower case.

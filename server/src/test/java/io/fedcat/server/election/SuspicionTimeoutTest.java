@@ -20,6 +20,18 @@ class SuspicionTimeoutTest {
     }
 
     @Test
+    void afterALostPacketItOutlastsTwoInARowForAWhile() {
+        double least = tolerance.looks();
+
+        tolerance.waitedOut(20);
+        IntStream.range(0, 400).forEach(unused -> tolerance.fade());
+        assertThat(tolerance.looks()).isGreaterThan(60);
+
+        IntStream.range(0, 2000).forEach(unused -> tolerance.fade());
+        assertThat(tolerance.looks()).isEqualTo(least);
+    }
+
+    @Test
     void aFreezeDoesNotSlowTheNextElection() {
         double least = tolerance.looks();
 
