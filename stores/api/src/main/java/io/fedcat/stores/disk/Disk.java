@@ -105,7 +105,11 @@ public final class Disk {
         } else if (DiskFiles.attributes(directory).isEmpty()) {
             createWithoutSync(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
             try {
-                Files.createDirectory(directory);
+                if (Walk.isShared(directory)) {
+                    Files.createDirectory(directory);
+                } else {
+                    Keepers.create(directory);
+                }
             } catch (FileAlreadyExistsException lostTheRace) {
                 // If it is no directory, the next walk through it fails.
             }

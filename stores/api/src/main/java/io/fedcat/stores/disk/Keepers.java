@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -16,8 +18,20 @@ import java.util.Set;
  */
 final class Keepers {
     private static final Set<String> ALWAYS = Set.copyOf(List.of("root", System.getProperty("user.name")));
+    private static final Set<PosixFilePermission> FOREIGN_ENTRIES = PosixFilePermissions.fromString("-----x--x");
 
     private Keepers() {}
+
+    /** Whatever the umask, a group may change it only if one may change its parent, and nobody else may. */
+    static void create(Path directory) throws IOException {
+        boolean forGroup = Files.getPosixFilePermissions(
+                        directory.toAbsolutePath().resolveSibling(""))
+                .contains(PosixFilePermission.GROUP_WRITE);
+        Files.createDirectory(
+                directory,
+                PosixFilePermissions.asFileAttribute(
+                        PosixFilePermissions.fromString(forGroup ? "rwxrwxr-x" : "rwxr-xr-x")));
+    }
 
     /** @throws StoreException if another user may change a directory below a start */
     static void require(Path start, Path directory, PosixFileAttributes found) throws IOException {
@@ -32,10 +46,18 @@ final class Keepers {
         } else {
             return;
         }
+        if (isPrivate(start)) {
+            return;
+        }
         throw new StoreException(
                 ("expected only this user and the owner of %s to be able to change %s; found that %s can, and so could block this process."
                                 + " Take that right away, or list that directory itself among the locations")
                         .formatted(start, directory, other));
+    }
+
+    /** Nobody else can then use a right on what lies below it. */
+    private static boolean isPrivate(Path start) throws IOException {
+        return Collections.disjoint(Files.getPosixFilePermissions(start), FOREIGN_ENTRIES);
     }
 
     /** A container's user may have no name. */
