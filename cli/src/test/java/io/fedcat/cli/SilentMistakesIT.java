@@ -55,7 +55,7 @@ class SilentMistakesIT extends OnOneNode {
 
         int exitCode = Fedcat.run(remapOnceCopied, new PrintWriter(err), mover.split(" ", -1));
 
-        new Run(exitCode, "", err.toString()).assertFailed(ExitCode.FAILED, "could not be done");
+        new Run(exitCode, "", err.toString()).assertFailed(ExitCode.FAILED, "found work left");
         run("mover t.refused --from log --to files --leave 0s --once").text();
     }
 

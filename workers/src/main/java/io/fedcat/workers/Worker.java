@@ -74,12 +74,14 @@ public abstract class Worker implements AutoCloseable {
                 least = Math.min(least, left);
                 patience = new Patience(context.patience());
             } else if (obstacle().isPresent() || !patience.pause()) {
-                throw new StoreException("expected %s to do all that waited in %s; found work left, since %s"
-                        .formatted(
-                                context.name(),
-                                context.table(),
-                                obstacle()
-                                        .orElse("nobody gets any further. 'fedcat claim list' shows who holds it up")));
+                throw new StoreException(
+                        "expected %s to do all that waited in %s; found work left, since %s"
+                                .formatted(
+                                        context.name(),
+                                        context.table(),
+                                        obstacle()
+                                                .orElse(
+                                                        "nobody gets any further. 'fedcat claim list' shows who holds it up, and 'fedcat table health' why")));
             }
         }
     }

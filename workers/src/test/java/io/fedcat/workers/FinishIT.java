@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
+import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fold.Folder;
@@ -16,6 +18,7 @@ import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,27 @@ class FinishIT extends OnOwnCatalog {
                 context -> new Mover(context, Shipments.route(LOG, FILES)));
 
         assertThat(shipments.positionsIn(LOG)).isZero();
+        shipments.assertExact();
+    }
+
+    @Test
+    void aMoverEndsAlthoughEachHandOffIsFollowedByNewRows() {
+        shipments.ingest(LOG, 20);
+        LaneVector ends = shipments.table().source(LOG).lanes().end();
+        AtomicInteger handOffs = new AtomicInteger();
+        WorkerContext context = shipments.context("once").withListener(event -> {
+            if (event.step() == Step.SAVED && handOffs.incrementAndGet() <= 2 * ends.size()) {
+                shipments.ingest(LOG, 20);
+            }
+        });
+
+        try (Worker mover = new Mover(context, Shipments.route(LOG, FILES))) {
+            mover.finish();
+        }
+
+        assertThat(shipments.table().source(LOG).lanes().start().hasReached(ends))
+                .isTrue();
+        assertThat(handOffs.get()).isBetween(1, ends.size());
         shipments.assertExact();
     }
 

@@ -117,12 +117,25 @@ public final class Mover extends Worker {
     @Override
     protected Goal goal() {
         LaneVector ends = catalog.table().source(route.from()).lanes().end();
-        return () -> {
-            Table table = catalog.table();
-            return schedule.overdue(table, allLanes(table)).stream()
-                    .filter(range -> range.lane() < ends.size())
-                    .mapToLong(range -> Math.max(0, Math.min(range.to(), ends.get(range.lane())) - range.from()))
-                    .sum();
+        return new Goal() {
+            @Override
+            public long left() {
+                Table table = catalog.table();
+                long left = schedule.overdue(table, allLanes(table)).stream()
+                        .filter(range -> range.lane() < ends.size())
+                        .mapToLong(range -> Math.max(0, Math.min(range.to(), ends.get(range.lane())) - range.from()))
+                        .sum();
+                if (left == 0) {
+                    checkIdleLog(table);
+                }
+                return left;
+            }
+
+            /** Beside a steady producer, some lane is always due. */
+            @Override
+            public boolean hasSequel() {
+                return false;
+            }
         };
     }
 
