@@ -605,7 +605,20 @@ class AttachedTableIT extends OnOneNode {
         assertThat(listsOfSums()).hasSize(3).contains(newest, beingSaved).doesNotContain(neverSaved);
         run("table detach port.calls files").assertFailed(ExitCode.REFUSED, "checksums");
 
-        Files.write(newest, new byte[12]);
+        Path store = newest.getParent().getParent().getParent().getParent();
+        Path copy = store.resolveSibling("copy");
+        try (Stream<Path> all = Files.walk(store)) {
+            for (Path each : all.filter(path -> !path.equals(newest)).toList()) {
+                Files.copy(each, copy.resolve(store.relativize(each)));
+            }
+        }
+        run("table relocate port.calls files", copy.toString())
+                .assertFailed(ExitCode.FAILED, "could not read the checksums");
+        Path copied = Files.copy(newest, copy.resolve(store.relativize(newest)));
+        run("table relocate port.calls files", copy.toString()).text();
+        assertThat(ports().text()).contains("Vigo");
+
+        Files.write(copied, new byte[12]);
         ports().assertFailed(ExitCode.FAILED, "--replace --no-checksums");
         attach("--replace").assertFailed(ExitCode.FAILED, "--replace --no-checksums");
         attach("--replace --no-checksums").text();

@@ -11,6 +11,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.attach.SumKeeping;
 import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
@@ -51,6 +52,9 @@ final class RelocationCheck {
                 if (!relocated.showsAttachedTable()) {
                     files.requireAllFiles(relocated.files());
                     files.badRecords().requireAll();
+                }
+                if (scan.table().editStore().filter(relocated::equals).isPresent()) {
+                    new SumKeeping(stores, scan.table()).requireAll();
                 }
                 Projection noColumns = Projection.of(scan.table(), relocated, List.of());
                 try (Stream<DataFile> listed = files.list(relocated.files(), noColumns)) {

@@ -1,11 +1,13 @@
 package io.fedcat.stores.attach;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.util.Map;
+import java.util.Objects;
 
 /** Where one version of a table keeps the {@link FileSums} of its attached snapshots. */
 public record SumKeeping(Stores stores, Table table) implements SumReader {
@@ -39,6 +41,16 @@ public record SumKeeping(Stores stores, Table table) implements SumReader {
                                     + " Attach a source of kind files, or attach the Iceberg table with --follow --no-checksums")
                             .formatted(table.name(), FileSums.MOST_IN_A_CUT));
         }
+    }
+
+    /** @throws StoreException if the table's own file store lacks a list that this version names */
+    public void requireAll() {
+        table.sources().stream()
+                .filter(Source::hasFileOfSums)
+                .map(source -> Objects.requireNonNull(source.files().snapshot()).metadata())
+                .flatMap(metadata ->
+                        ManifestListPointer.parse(metadata).map(ManifestListPointer::sums).map(FileSums::file).stream())
+                .forEach(this::read);
     }
 
     @Override
