@@ -35,6 +35,7 @@ The wrapper trusts Arrow's driver only with text parameters and plain values. It
 - That Arrow's exceptions have the server's message. A refused `prepareStatement` says only `while preparing SQL`.
 - That a cancelled statement can run again. Arrow never lowers its flag, so the wrapper does.
 - That closing a connection closes its listings. It throws `Memory was leaked` instead.
+- That the server's message can say how much of a batch was saved. [A killed server sends none](../bugs/queries/a-jdbc-batch-that-lost-its-server-counted-nothing.md).
 
 ## Tests
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
@@ -18,6 +19,7 @@ import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.Date;
 import java.sql.DriverManager;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -314,10 +316,188 @@ class OwnJdbcDriverIT {
             assertThat((Object[]) row.getArray(4).getArray()).containsExactly(1, 2);
             assertThat(row.getArray(5)).isNull();
             assertThat(row.getObject(6)).isEqualTo(Arrays.asList(null, Arrays.asList(1, null)));
-            assertThat(row.getObject(7)).asString().contains("b=x");
+            assertThat(row.getString(7)).isEqualTo("[{\"a\":null,\"b\":\"x\"}]");
             assertThat(row.getObject(8)).isEqualTo(Collections.singletonMap("k", null));
             assertThat(row.getObject(9)).isEqualTo(List.of());
         }
+    }
+
+    @Test
+    void aStructHasItsNullMembersAndAnInnerMapIsAMap() throws SQLException {
+        try (Statement statement = jdbc.createStatement()) {
+            ResultSet row = statement.executeQuery(
+                    "SELECT {a: NULL::int}, [MAP {'k': 1}, NULL], {m: MAP {2: {x: NULL::date}}}, MAP {'a': MAP {'b': NULL}},"
+                            + " [{key: 'k', value: 1}], MAP {[1]: range} FROM range(9000)");
+            for (long at = 0; at < 9000; at++) {
+                assertThat(row.next()).isTrue();
+                assertThat(row.getObject(1)).isEqualTo(Collections.singletonMap("a", null));
+                assertThat(row.getObject(2)).isEqualTo(Arrays.asList(Map.of("k", 1), null));
+                assertThat(row.getObject(3)).isEqualTo(Map.of("m", Map.of(2, Collections.singletonMap("x", null))));
+                assertThat(row.getString(4)).isEqualTo("{\"a\":{\"b\":null}}");
+                assertThat(row.getObject(5)).isEqualTo(List.of(Map.of("key", "k", "value", 1)));
+                assertThat(row.getObject(6)).isEqualTo(Map.of(List.of(1), at));
+            }
+        }
+    }
+
+    @Test
+    void parametersHaveTheTypesOfTheirPlaces() throws IOException, SQLException {
+        String table = create("{name: price, type: 'decimal(9,2)'}, {name: tz, type: timestamptz}");
+        try (PreparedStatement insert = jdbc.prepareStatement("INSERT INTO " + table + " VALUES (?, ?, ?)");
+                PreparedStatement query = jdbc.prepareStatement("FROM " + table + " WHERE tz::date = ?");
+                PreparedStatement open = jdbc.prepareStatement("SELECT ?")) {
+            ParameterMetaData about = insert.getParameterMetaData();
+            assertThat(List.of(about.getParameterType(1), about.getParameterType(2), about.getParameterType(3)))
+                    .containsExactly(Types.BIGINT, Types.DECIMAL, Types.TIMESTAMP_WITH_TIMEZONE);
+            assertThat(List.of(about.getPrecision(2), about.getScale(2))).containsExactly(9, 2);
+            assertThat(query.getParameterMetaData().getParameterClassName(1)).isEqualTo(LocalDate.class.getName());
+            assertThat(open.getParameterMetaData().getParameterType(1)).isEqualTo(Types.OTHER);
+        }
+    }
+
+    @Test
+    void aValueIsConvertedToTheTypeThatItsSetterNames() throws SQLException {
+        LocalDateTime clock = LocalDateTime.parse("2026-06-01T23:30:01");
+        try (PreparedStatement query = jdbc.prepareStatement("SELECT concat_ws('|', ?, ?, ?, ?, ?)")) {
+            query.setObject(1, clock.atOffset(ZoneOffset.ofHours(-5)), Types.DATE);
+            query.setObject(2, clock, Types.TIME);
+            query.setObject(3, clock, Types.VARCHAR);
+            query.setObject(4, new BigDecimal("1.55"), Types.OTHER, 0);
+            query.setObject(5, "1.55", Types.DECIMAL, 1);
+            ResultSet row = query.executeQuery();
+            assertThat(row.next()).isTrue();
+            assertThat(row.getString(1)).isEqualTo("2026-06-01|23:30:01|2026-06-01T23:30:01|1.55|1.6");
+            assertThatThrownBy(() -> query.setObject(1, Instant.EPOCH, Types.DATE))
+                    .isInstanceOf(SQLDataException.class);
+            assertThatThrownBy(() -> query.setObject(1, clock, Types.BIGINT)).isInstanceOf(SQLDataException.class);
+        }
+    }
+
+    /** The row's two columns hold the bound value, so each condition is true if it is not refused. */
+    @Test
+    void aTimestampInAnExpressionIsRightOrRefused() throws IOException, SQLException {
+        String table = create("{name: ts, type: timestamp}, {name: tz, type: timestamptz}");
+        sql("INSERT INTO " + table + " VALUES (1, '2026-06-01 22:00', '2026-06-02 02:00:00Z')");
+        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+        Timestamp bound = Timestamp.valueOf("2026-06-01 22:00:00");
+        List<String> conditions = new ArrayList<>(List.of("ts = $1 AND tz = $1", "tz = $1 AND ts = $1"));
+        for (String column : List.of("ts", "tz")) {
+            Stream.of(
+                            "C BETWEEN $1 AND $1",
+                            "C IN ($1, NULL)",
+                            "C = coalesce($1, C)",
+                            "C = greatest($1, C - INTERVAL 1 DAY)",
+                            "C = CASE WHEN id = 1 THEN $1 ELSE C END",
+                            "C - INTERVAL 1 DAY = $1 - INTERVAL 1 DAY",
+                            "C - $1 = INTERVAL 0 DAY",
+                            "date_diff('hour', C, $1) = 0",
+                            "date_trunc('hour', C) = date_trunc('hour', $1)",
+                            "time_bucket(INTERVAL 1 HOUR, C) = time_bucket(INTERVAL 1 HOUR, $1)",
+                            "epoch_ms(C) = epoch_ms($1)",
+                            "age(C, $1) = INTERVAL 0 DAY",
+                            "C = (SELECT $1)",
+                            "C IN (SELECT * FROM (VALUES ($1)))",
+                            "(id, C) = (1, $1)",
+                            "list_contains([$1], C)")
+                    .forEach(form -> conditions.add(form.replaceAll("\\bC\\b", column)));
+        }
+        List<String> wrong = new ArrayList<>();
+        for (String condition : conditions) {
+            try {
+                if (!first("SELECT count(*) FROM " + table + " WHERE " + condition, bound)
+                        .equals("1")) {
+                    wrong.add(condition);
+                }
+            } catch (SQLException refusal) {
+                assertThat(refusal.getMessage()).as(condition).contains("?::timestamptz");
+            }
+        }
+        assertThat(wrong).isEmpty();
+    }
+
+    @Test
+    void aChangeCanBeCancelledOrTimeOut() throws IOException, SQLException {
+        String table = create("{name: n, type: long}");
+        String endless =
+                "INSERT INTO " + table + " SELECT 1, count(*) FROM range(100000000000000) WHERE hash(range) = 1";
+        try (Statement statement = jdbc.createStatement()) {
+            CompletableFuture<Throwable> failure =
+                    CompletableFuture.supplyAsync(() -> catchThrowable(() -> statement.executeUpdate(endless)));
+            await().pollDelay(Duration.ofSeconds(2))
+                    .atMost(Duration.ofSeconds(20))
+                    .until(() -> {
+                        statement.cancel();
+                        return failure.isDone();
+                    });
+            assertThat(failure.join()).hasMessageContaining("was cancelled");
+            assertThat(statement.executeUpdate("INSERT INTO " + table + " VALUES (2, 2)"))
+                    .isEqualTo(1);
+        }
+        try (PreparedStatement insert = jdbc.prepareStatement(endless)) {
+            insert.setQueryTimeout(1);
+            assertThatThrownBy(insert::executeUpdate)
+                    .isInstanceOf(SQLTimeoutException.class)
+                    .hasMessageContaining("may or may not have been saved");
+        }
+        assertThat(first("SELECT sum(id) FROM " + table)).isEqualTo("2");
+    }
+
+    @Test
+    void aBatchThatLosesItsServerCountsWhatWasSaved() throws IOException, SQLException {
+        String table = create("{name: n, type: long}");
+        sql("INSERT INTO " + table + " VALUES (1, 0)");
+        try (SqlServerProcess doomed = new SqlServerProcess(cluster, "--locations " + dir);
+                Connection lost = doomed.jdbcForStatements()) {
+            PreparedStatement add = lost.prepareStatement("UPDATE " + table + " SET n = n + ?");
+            for (int entry = 0; entry < 5000; entry++) {
+                add.setLong(1, 1);
+                add.addBatch();
+            }
+            assertThat(lost.isValid(0)).isTrue();
+            CompletableFuture<BatchUpdateException> failure = CompletableFuture.supplyAsync(
+                    () -> catchThrowableOfType(BatchUpdateException.class, add::executeBatch));
+            await().atMost(Duration.ofMinutes(2)).until(() -> Integer.parseInt(first("SELECT n FROM " + table)) >= 3);
+            List<ProcessHandle> runners = doomed.handle().descendants().toList();
+            doomed.handle().destroyForcibly();
+            runners.forEach(ProcessHandle::destroyForcibly);
+
+            int[] counts = failure.join().getUpdateCounts();
+            int inDoubt = "40003".equals(failure.join().getSQLState()) ? 1 : 0;
+            assertThat(Integer.parseInt(first("SELECT n FROM " + table)))
+                    .isBetween(counts.length, counts.length + inDoubt);
+            assertThat(counts).containsOnly(1);
+            assertThat(lost.isValid(5)).isFalse();
+        }
+    }
+
+    @Test
+    void aTimeLimitHoldsWhenTheServerIsFrozen() throws IOException, InterruptedException, SQLException {
+        try (Connection own = server.jdbcForStatements()) {
+            PreparedStatement query = own.prepareStatement("SELECT ?::int");
+            query.setInt(1, 1);
+            query.setQueryTimeout(1);
+            signal("-STOP");
+            try {
+                assertTimeoutPreemptively(Duration.ofSeconds(40), () -> {
+                    assertThatThrownBy(query::executeQuery).isInstanceOf(SQLTimeoutException.class);
+                    assertThat(own.isValid(1)).isFalse();
+                    query.close();
+                });
+            } finally {
+                signal("-CONT");
+            }
+            assertThat(own.isValid(0)).isTrue();
+        }
+    }
+
+    private static void signal(String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder(
+                                "sh",
+                                "-c",
+                                "kill %s %s".formatted(name, server.handle().pid()))
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     @Test

@@ -173,6 +173,10 @@ public final class Statements {
         }
     }
 
+    public boolean isBatchOneCommit(String sql) {
+        return hasIndependentRuns(Statement.parse(sql));
+    }
+
     private boolean hasIndependentRuns(Statement statement) {
         if (statement.kind() != Kind.INSERT) {
             return false;

@@ -42,7 +42,11 @@ final class Columns {
 
     @Nullable
     TimeType timeTypeOf(int column) throws SQLException {
-        return switch (getColumnTypeName(column)) {
+        return timeTypeNamed(getColumnTypeName(column));
+    }
+
+    static @Nullable TimeType timeTypeNamed(String type) {
+        return switch (type) {
             case "DATE" -> new TimeType(Types.DATE, LocalDate::parse);
             case "TIME" -> new TimeType(Types.TIME, LocalTime::parse);
             case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" -> TIMESTAMP;
@@ -69,7 +73,11 @@ final class Columns {
     }
 
     public String getColumnClassName(int column) throws SQLException {
-        Class<?> type = switch (getColumnType(column)) {
+        return classOf(getColumnType(column)).getName();
+    }
+
+    static Class<?> classOf(int type) {
+        return switch (type) {
             case Types.BOOLEAN -> Boolean.class;
             case Types.TINYINT -> Byte.class;
             case Types.SMALLINT -> Short.class;
@@ -87,6 +95,5 @@ final class Columns {
             case Types.ARRAY -> List.class;
             default -> Map.class;
         };
-        return type.getName();
     }
 }

@@ -7,26 +7,24 @@ import java.io.StringReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Date;
+import java.sql.JDBCType;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
-import java.util.ArrayList;
+import java.time.temporal.Temporal;
 import java.util.Calendar;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.TimeZone;
 import java.util.UUID;
-import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.util.Text;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,7 @@ final class Conversions {
     static Object convert(Object value, Class<?> wanted, @Nullable Calendar calendar) throws SQLException {
         Object converted;
         try {
-            converted = wanted.isInstance(value) ? plain(value) : converted(value, wanted, calendar);
+            converted = wanted.isInstance(value) ? value : converted(value, wanted, calendar);
         } catch (ArithmeticException | IllegalArgumentException doesNotFit) {
             converted = null;
         }
@@ -61,10 +59,33 @@ final class Conversions {
                 case Types.TIME -> Times.clockAt(instant, TimeZone.getDefault()).toLocalTime();
                 case Types.TIMESTAMP -> Timestamp.from(instant);
                 case Types.TIMESTAMP_WITH_TIMEZONE -> instant;
-                default -> value;
+                default -> convert(value, classOf(type), null);
             };
         }
-        Class<?> wanted = switch (type) {
+        Class<?> wanted = classOf(type);
+        if (value instanceof Number || value instanceof Boolean || value instanceof String) {
+            return convert(value, wanted, null);
+        }
+        if (!(value instanceof Temporal time)) {
+            return value;
+        }
+        try {
+            return switch (type) {
+                case Types.DATE -> LocalDate.from(time);
+                case Types.TIME -> LocalTime.from(time);
+                default -> convert(value, wanted, null);
+            };
+        } catch (DateTimeException e) {
+            throw new SQLDataException(
+                    "expected a value that has a %s; found %s. Bind it without a type"
+                            .formatted(JDBCType.valueOf(type), value),
+                    "22000",
+                    e);
+        }
+    }
+
+    private static Class<?> classOf(int type) {
+        return switch (type) {
             case Types.BIT, Types.BOOLEAN -> Boolean.class;
             case Types.TINYINT, Types.SMALLINT, Types.INTEGER -> Integer.class;
             case Types.BIGINT -> Long.class;
@@ -74,25 +95,6 @@ final class Conversions {
             case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR, Types.NVARCHAR -> String.class;
             default -> Object.class;
         };
-        if (value instanceof Number || value instanceof Boolean || value instanceof String) {
-            return convert(value, wanted, null);
-        }
-        return type == Types.DATE && value instanceof LocalDateTime clock ? clock.toLocalDate() : value;
-    }
-
-    /** Arrow has a class of its own for the strings inside lists, maps and structs. */
-    private static @Nullable Object plain(@Nullable Object value) {
-        if (value instanceof List<?> items) {
-            List<@Nullable Object> list = new ArrayList<>();
-            items.forEach(item -> list.add(plain(item)));
-            return list;
-        }
-        if (value instanceof Map<?, ?> members) {
-            Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-            members.forEach((key, member) -> map.put(plain(key), plain(member)));
-            return map;
-        }
-        return value instanceof Text text ? text.toString() : value;
     }
 
     private static @Nullable Object converted(Object value, Class<?> wanted, @Nullable Calendar calendar)

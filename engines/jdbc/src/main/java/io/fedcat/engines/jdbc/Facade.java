@@ -56,6 +56,9 @@ final class Facade<T> {
         if (failure instanceof BatchUpdateException batch) {
             return batch;
         }
+        if (failure instanceof SQLException ours && Stopper.STATES.contains(String.valueOf(ours.getSQLState()))) {
+            return ours;
+        }
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SQLTimeoutException timeout) {
                 return timeout;

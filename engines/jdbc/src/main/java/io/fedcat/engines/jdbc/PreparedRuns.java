@@ -13,20 +13,16 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLType;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
-import java.util.Collections;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link PreparedStatement}. It keeps its parameters, as {@link TypedText}, and its batch. */
 final class PreparedRuns extends Runs {
     private static final Facade<PreparedStatement> FACADE = new Facade<>(PreparedStatement.class, PreparedRuns.class);
-
-    private static final Pattern SAVED = Pattern.compile("^(?:\\w+: )?the first (\\d+) of the batch's");
 
     private final PreparedStatement facade = FACADE.over(this, this::set);
     private final Prepared prepared;
@@ -67,7 +63,9 @@ final class PreparedRuns extends Runs {
                     ? named.getVendorTypeNumber()
                     : (Integer) requireNonNull(arguments[2]);
             value = Conversions.toType(value, type);
-            if (value instanceof BigDecimal decimal && arguments.length > 3) {
+            if (value instanceof BigDecimal decimal
+                    && (type == Types.DECIMAL || type == Types.NUMERIC)
+                    && arguments.length > 3) {
                 value = decimal.setScale((Integer) requireNonNull(arguments[3]), RoundingMode.HALF_UP);
             }
         }
@@ -124,23 +122,21 @@ final class PreparedRuns extends Runs {
         List<List<String>> runs = List.copyOf(batch);
         batch.clear();
         begin();
-        // Without a parameter, Flight SQL cannot say how often to run.
-        if (runs.size() <= 1 || values.length == 0) {
-            return inTurn(Collections.nCopies(runs.size(), () -> change(prepared, runs.get(0))));
+        // Only so is it known what was saved if the server is lost. Without a parameter, Flight SQL cannot say how
+        // often to run.
+        if (!prepared.batchIsOneCommit || runs.size() <= 1 || values.length == 0) {
+            return inTurn(runs.stream()
+                    .<Change>map(run -> () -> change(prepared, run))
+                    .toList());
         }
         try {
-            prepared.change(runs);
-            return withoutCounts(runs.size());
+            stoppably(() -> prepared.change(runs));
         } catch (SQLException e) {
-            Matcher saved = SAVED.matcher(String.valueOf(e.getMessage()));
             throw new BatchUpdateException(
-                    e.getMessage(), null, 0, withoutCounts(saved.find() ? Integer.parseInt(saved.group(1)) : 0), e);
+                    "the batch is saved whole or not at all: " + e.getMessage(), e.getSQLState(), 0, new long[0], e);
         }
-    }
-
-    /** The server counts only the whole batch's rows. */
-    private static long[] withoutCounts(int runs) {
-        long[] counts = new long[runs];
+        // The server counts only the whole batch's rows.
+        long[] counts = new long[runs.size()];
         Arrays.fill(counts, Statement.SUCCESS_NO_INFO);
         return counts;
     }
@@ -149,8 +145,7 @@ final class PreparedRuns extends Runs {
         return prepared.isQuery ? new Columns(prepared.arrow.getMetaData()).facade : null;
     }
 
-    /** It says that each parameter is text. */
-    public ParameterMetaData getParameterMetaData() throws SQLException {
-        return prepared.arrow.getParameterMetaData();
+    public ParameterMetaData getParameterMetaData() {
+        return Placeholders.of(prepared.parameterTypes());
     }
 }

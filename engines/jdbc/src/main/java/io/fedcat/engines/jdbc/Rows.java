@@ -13,9 +13,9 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Calendar;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -106,10 +106,10 @@ final class Rows {
         if (value == null) {
             return wanted.isPrimitive() ? Conversions.convert(0, boxed(wanted), null) : null;
         }
-        if (value instanceof Array array && wanted != String.class) {
-            // Arrow's own reads from a batch that the next row may replace.
-            List<?> items = (List<?>) Conversions.convert(Arrays.asList((Object[]) array.getArray()), List.class, null);
-            value = wanted == Array.class ? Items.of(items, array) : items;
+        if (value instanceof Array || value instanceof Map) {
+            Object whole = requireNonNull(
+                    Nested.whole(value, ArrowInsides.fieldsOf(arrow).get(column - 1)));
+            value = wanted == Array.class && value instanceof Array array ? Items.of((List<?>) whole, array) : whole;
         }
         TimeType time = timeTypes.get(column - 1);
         return Conversions.convert(

@@ -19,6 +19,7 @@ abstract class Runs {
 
     final Session session;
 
+    private final Stopper stopper = new Stopper();
     private volatile @Nullable Prepared running;
     private @Nullable Rows result;
     private long count = -1;
@@ -49,13 +50,17 @@ abstract class Runs {
 
     final ResultSet query(Prepared prepared, List<String> values) throws SQLException {
         running = prepared;
-        result = new Rows(this, prepared.query(values, timeoutSeconds), maxRows, prepared.cancelled);
+        result = new Rows(this, stoppably(() -> prepared.query(values, timeoutSeconds)), maxRows, prepared.cancelled);
         return result.facade;
     }
 
     final long change(Prepared prepared, List<String> values) throws SQLException {
-        count = prepared.change(List.of(values));
+        count = stoppably(() -> prepared.change(List.of(values)));
         return count;
+    }
+
+    final <T> T stoppably(Stopper.Calls<T> calls) throws SQLException {
+        return stopper.within(timeoutSeconds, calls);
     }
 
     final boolean run(Prepared prepared, List<String> values) throws SQLException {
@@ -67,23 +72,26 @@ abstract class Runs {
         return prepared.isQuery;
     }
 
-    static long[] inTurn(List<Change> batch) throws SQLException {
-        long[] counts = new long[batch.size()];
-        for (int done = 0; done < counts.length; done++) {
-            try {
-                counts[done] = batch.get(done).run();
-            } catch (SQLException | RuntimeException e) {
-                throw new BatchUpdateException(
-                        "the first %s of the batch's %s statements were saved, and the next failed: %s"
-                                .formatted(
-                                        done, counts.length, Facade.explained(e).getMessage()),
-                        null,
-                        0,
-                        Arrays.copyOf(counts, done),
-                        e);
+    /** The time limit is that of the whole batch. */
+    final long[] inTurn(List<Change> batch) throws SQLException {
+        return stoppably(() -> {
+            long[] counts = new long[batch.size()];
+            for (int done = 0; done < counts.length; done++) {
+                try {
+                    counts[done] = batch.get(done).run();
+                } catch (SQLException | RuntimeException e) {
+                    SQLException failure = Facade.explained(e);
+                    throw new BatchUpdateException(
+                            "the first %s of the batch's %s statements were saved. Of the next: %s"
+                                    .formatted(done, counts.length, failure.getMessage()),
+                            failure.getSQLState(),
+                            0,
+                            Arrays.copyOf(counts, done),
+                            failure);
+                }
             }
-        }
-        return counts;
+            return counts;
+        });
     }
 
     /** The rows have changed by now, so too large a count must not fail. */
@@ -132,6 +140,7 @@ abstract class Runs {
     }
 
     public void cancel() throws SQLException {
+        stopper.stop();
         Prepared prepared = running;
         if (prepared != null && !prepared.arrow.isClosed()) {
             prepared.arrow.cancel();

@@ -75,6 +75,21 @@ final class Session {
         }
     }
 
+    /** Arrow's driver would only say whether it was closed. */
+    public boolean isValid(int seconds) throws SQLException {
+        if (seconds < 0) {
+            throw new SQLException("expected 0 or more; found " + seconds);
+        }
+        try {
+            return new Stopper().within(seconds, () -> {
+                prepareStatement("SELECT 1").close();
+                return true;
+            });
+        } catch (SQLException | RuntimeException noAnswer) {
+            return false;
+        }
+    }
+
     public DatabaseMetaData getMetaData() throws SQLException {
         return new Metadata(this, url).over(arrow.getMetaData());
     }

@@ -35,9 +35,11 @@ final class TextRuns extends Runs {
 
     private Prepared prepare(String sql) throws SQLException {
         begin();
-        release();
-        last = new Prepared(session.arrow, sql);
-        return last;
+        return stoppably(() -> {
+            release();
+            last = new Prepared(session.arrow, sql);
+            return last;
+        });
     }
 
     public ResultSet executeQuery(String sql) throws SQLException {
@@ -49,7 +51,7 @@ final class TextRuns extends Runs {
     }
 
     public long executeLargeUpdate(String sql) throws SQLException {
-        return change(prepare(sql), List.of());
+        return stoppably(() -> change(prepare(sql), List.of()));
     }
 
     public boolean execute(String sql) throws SQLException {

@@ -21,16 +21,17 @@ final class Parameters {
 
     private Parameters() {}
 
-    /** Arrow's JDBC driver forces each value into the announced type, so fedcat's own gives it only text. */
+    /** Arrow's JDBC driver forces each value into the announced type, so fedcat's own gives it only text, and finds the type in the name. */
     static Schema announce(Description query, JavaClient client) {
-        return ArrowTypes.schemaOf(IntStream.rangeClosed(
-                        1, query.parameterTypes().size())
-                .mapToObj(number -> new ResultColumn(
-                        "$" + number,
-                        client.isOwnDriver()
-                                ? "VARCHAR"
-                                : query.parameterTypes().get(number - 1)))
-                .toList());
+        List<ResultColumn> parameters = new ArrayList<>();
+        for (String type : query.parameterTypes()) {
+            String name = "$" + (parameters.size() + 1);
+            parameters.add(
+                    client.isOwnDriver()
+                            ? new ResultColumn(name + " " + type, "VARCHAR")
+                            : new ResultColumn(name, type));
+        }
+        return ArrowTypes.schemaOf(parameters);
     }
 
     static List<String> constantsIn(FlightStream values, Placeholders placeholders) {

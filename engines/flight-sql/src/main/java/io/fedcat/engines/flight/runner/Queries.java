@@ -107,6 +107,10 @@ final class Queries {
         return statements.prepare(sql);
     }
 
+    boolean isBatchOneCommit(Caller caller, String sql) {
+        return newStatements(caller, sql).isBatchOneCommit(sql);
+    }
+
     private Statements newStatements(Caller caller, String sql) {
         requireShort(sql);
         if (caller.version() != null) {

@@ -49,6 +49,9 @@ final class QueryProducer extends MetadataProducer {
     /** What fedcat's JDBC driver is told of a statement that changes rows. By the lack of any column it knows an earlier release. */
     private static final List<ResultColumn> CHANGE = List.of(new ResultColumn("rows", "CHANGE"));
 
+    /** The same for a statement whose batch is one commit. The driver sends the entries of any other batch one by one. */
+    private static final List<ResultColumn> CHANGE_AT_ONCE = List.of(new ResultColumn("batch", "CHANGE"));
+
     private final Queries queries;
     private final BufferAllocator memory;
 
@@ -89,7 +92,10 @@ final class QueryProducer extends MetadataProducer {
         }
         Statement statement =
                 Statement.prepared(sql, description, change == null ? null : change.target(), driver.isOwnDriver());
-        List<ResultColumn> columns = change != null && driver.isOwnDriver() ? CHANGE : description.columns();
+        List<ResultColumn> columns = description.columns();
+        if (change != null && driver.isOwnDriver()) {
+            columns = translating(() -> queries.isBatchOneCommit(Caller.of(call), sql)) ? CHANGE_AT_ONCE : CHANGE;
+        }
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(
                                 statement.handleWith(Caller.of(call).pass()))

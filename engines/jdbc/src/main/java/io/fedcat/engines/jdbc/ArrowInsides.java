@@ -1,0 +1,40 @@
+package io.fedcat.engines.jdbc;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.apache.arrow.driver.jdbc.ArrowFlightJdbcVectorSchemaRootResultSet;
+import org.apache.arrow.driver.jdbc.ArrowFlightPreparedStatement;
+import org.apache.arrow.driver.jdbc.client.ArrowFlightSqlClientHandler;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.types.pojo.Field;
+
+/** What Arrow's driver offers no call for. Its version is fixed, since it is part of our jar. */
+final class ArrowInsides {
+    private ArrowInsides() {}
+
+    /** They have the types inside each column. */
+    static List<Field> fieldsOf(ResultSet arrow) throws SQLException {
+        return ((VectorSchemaRoot) read(ArrowFlightJdbcVectorSchemaRootResultSet.class, "vectorSchemaRoot", arrow))
+                .getSchema()
+                .getFields();
+    }
+
+    /** Closing frees them only if the server answers. Otherwise the connection fails to close. */
+    static void freeParameters(PreparedStatement arrow) throws SQLException {
+        ((ArrowFlightSqlClientHandler.PreparedStatement)
+                        read(ArrowFlightPreparedStatement.class, "preparedStatement", arrow))
+                .setParameters(null);
+    }
+
+    private static Object read(Class<?> type, String name, Object owner) throws SQLException {
+        try {
+            var field = type.getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
+        } catch (ReflectiveOperationException e) {
+            throw new SQLException("expected the version of Arrow's driver that fedcat-jdbc.jar has; found another", e);
+        }
+    }
+}
