@@ -31,4 +31,4 @@ Kafka needed only the type: a broker answers "unknown topic" or "out of range" o
 
 **A miss.** Iceberg turns `NoSuchKey` into "not found" for a plain read but not for a range, so a deleted file was at first out of reach for SQL. `RemoteFilesLongIT` found that.
 
-**Tests.** `FailingBucketLongIT` fails each request of twelve commands in three ways. `purge` was left out, since it had not ended after several minutes on crowded cores. `ReachedFileTest`, `OutageTest` and `StandbyLongIT` have the rest.
+**Tests.** `FailingBucketLongIT` fails each request of twelve commands in three ways. `FailingBucketUpkeepLongIT` has `load`, an export, a discard, `purge` and the front. `ReachedFileTest`, `OutageTest` and `StandbyLongIT` have the rest.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.cli.FaultyBucket.Fault;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
@@ -17,39 +16,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.io.FileIO;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails each request that each command makes of a bucket, in each way. The result must be right, or an error that claims no loss. */
-@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
-class FailingBucketLongIT extends OnOneNode {
-    private static final String CLAIM_OF_LOSS =
-            "(?i)found none|damaged|is not sound|missing|has faults|salvage|--discard|restore it|backup export|expired|gone back|\\blost\\b";
+class FailingBucketLongIT extends OnAFaultyBucket {
     private static final String ROWS = "SELECT id, seq FROM @ ORDER BY id";
-
-    private static FaultyBucket bucket;
-
-    @BeforeAll
-    static void startBucket() throws IOException {
-        bucket = new FaultyBucket();
-        System.setProperty(
-                StoreSettings.PROPERTY,
-                Files.writeString(dir.resolve("stores.json"), bucket.settings()).toString());
-        // The first request loads the client's classes, for which a new table's check may not wait on a busy machine.
-        try (FileIO io = bucketAsItsOwner()) {
-            assertThat(io.newInputFile("s3://lake/none").exists()).isFalse();
-        }
-    }
-
-    @AfterAll
-    static void stopBucket() {
-        System.clearProperty(StoreSettings.PROPERTY);
-        bucket.close();
-    }
 
     @ParameterizedTest
     @ValueSource(
@@ -126,26 +99,6 @@ class FailingBucketLongIT extends OnOneNode {
                 .as(when)
                 .containsExactly("4,1");
         return wasMet;
-    }
-
-    private static FileIO bucketAsItsOwner() {
-        return CatalogUtil.loadFileIO(
-                "org.apache.iceberg.aws.s3.S3FileIO",
-                StoreSettings.ofThisProcess().at(new Location("s3://lake/any")),
-                null);
-    }
-
-    private static String withoutVersion(Run run) {
-        return (run.out() + run.err()).replaceAll("version \\d+", "");
-    }
-
-    private static void requireNoClaimOfLoss(Run run, Fault fault, int request) {
-        assertThat(run.out() + run.err())
-                .as("after %s at request %s", fault, request)
-                .contains("could not")
-                .doesNotContainPattern(CLAIM_OF_LOSS)
-                .doesNotContain("\tat ");
-        assertThat(run.exitCode()).as(run.out()).isNotZero();
     }
 
     /** A keyed table whose rows 1 and 3 are in the bucket, with the deleted row 2. */

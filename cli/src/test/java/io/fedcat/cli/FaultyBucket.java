@@ -86,7 +86,17 @@ final class FaultyBucket implements AutoCloseable {
         return plan != null && plan.seen.get() >= plan.request;
     }
 
-    private void put(String key, byte[] bytes) {
+    /** Takes away an object whose key has this start and this part, and returns what puts it back. */
+    Runnable hideFirst(String prefix, String part) {
+        String key = objects.keySet().stream()
+                .filter(each -> each.startsWith(prefix) && each.contains(part))
+                .findFirst()
+                .orElseThrow();
+        Stored hidden = objects.remove(key);
+        return () -> objects.put(key, hidden);
+    }
+
+    void put(String key, byte[] bytes) {
         objects.put(key, new Stored(bytes, Instant.now()));
     }
 

@@ -14,6 +14,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +82,8 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
         return editor.edit(name, table -> {
             try (Stores stores = new Stores()) {
                 stores.ownLocations().require(table, table.source(source).at(location));
+            } catch (OutOfReachException leftToTheMover) {
+                // Whoever relocates a source without a check need not be able to reach it.
             }
             return change.apply(table);
         });

@@ -343,7 +343,11 @@ public interface FileStore extends Store {
         ExistingTable inspect(
                 Location metadata, StoreSettings settings, boolean takesSums, @Nullable Replaced replaced);
 
-        /** The location of an Iceberg table that is at or above this location, if one can be seen from here. */
+        /**
+         * The location of an Iceberg table that is at or above this location, if one can be seen from here.
+         *
+         * @throws io.fedcat.stores.error.OutOfReachException if the store fails to say
+         */
         Optional<String> tableAround(Location location, StoreSettings settings);
 
         /** Where the owner of an attached table keeps its files, as far as that can be seen from here. */

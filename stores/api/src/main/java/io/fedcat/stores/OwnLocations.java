@@ -3,6 +3,7 @@ package io.fedcat.stores;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class OwnLocations {
         passed.values().removeIf(at -> now - at > TRUST_FOR.toNanos());
         Checked checked = new Checked(source.location(), attachedTo(table));
         if (!source.showsAttachedTable() && !passed.containsKey(checked)) {
-            require(source.name(), source.kind(), source.location(), maintainedByOwners(table));
+            requireOutside(source.name(), source.kind(), source.location(), maintainedByOwners(table));
             if (!new Location(source.location()).isLocal()
                     || !checked.attached().isEmpty()) {
                 passed.put(checked, now);
@@ -49,12 +50,20 @@ public final class OwnLocations {
     }
 
     /**
-     * Checks a location that fedcat writes to.
+     * Checks a location that fedcat is to write to, as far as its store can be reached.
      *
      * @param maintained locations that are known to belong to Iceberg tables. Others are looked for above the location.
      * @throws StoreException if it is inside any of them
      */
     public void require(String source, SourceKind kind, String location, List<String> maintained) {
+        try {
+            requireOutside(source, kind, location, maintained);
+        } catch (OutOfReachException leftToTheMover) {
+            // Whoever defines a table need not be able to reach its stores.
+        }
+    }
+
+    private void requireOutside(String source, SourceKind kind, String location, List<String> maintained) {
         Location own = new Location(location);
         if (kind != SourceKind.FILES && !own.isLocal()) {
             return;

@@ -7,8 +7,10 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class EarlierDiscards {
         if (table.schema().columns().stream().anyMatch(Column::key)) {
             return;
         }
+        List<StoreException> failures = new ArrayList<>();
         for (Source source : DiscardedRows.withBoards(table).toList()) {
             try {
                 Store store = stores.open(table, source);
@@ -46,8 +49,12 @@ final class EarlierDiscards {
                                 .filter(name -> name.startsWith(prefix))
                                 .toList());
             } catch (StoreException whyItIsSalvaged) {
-                // The other stores have the same notes.
+                failures.add(whyItIsSalvaged);
             }
+        }
+        // Each store has the same notes, so one that answers is enough.
+        if (notes.isEmpty()) {
+            failures.forEach(OutOfReachException::rethrowFrom);
         }
     }
 

@@ -38,7 +38,7 @@ record LostLocations(
             Source to = way.get(next);
             way.addAll(formers.stream()
                     .filter(from -> !way.contains(from))
-                    .filter(from -> departureFrom(from)
+                    .filter(from -> knownDepartureFrom(from)
                             .filter(left -> NoticedChanges.leadsTo(left, to))
                             .isPresent())
                     .toList());
@@ -58,12 +58,17 @@ record LostLocations(
         }
     }
 
-    private Optional<Notices.Notice> departureFrom(Source source) {
-        Retention.Departed lost = ofLostTable.apply(source);
+    /** A former location that cannot say where the table went stays in doubt, and so is not freed. */
+    private Optional<Notices.Notice> knownDepartureFrom(Source former) {
         try {
-            return new Notices(stores.open(catalogId, name, lost), catalogId, lost.tableId()).departure();
+            return departureFrom(former);
         } catch (StoreException outOfReach) {
             return Optional.empty();
         }
+    }
+
+    private Optional<Notices.Notice> departureFrom(Source source) {
+        Retention.Departed lost = ofLostTable.apply(source);
+        return new Notices(stores.open(catalogId, name, lost), catalogId, lost.tableId()).departure();
     }
 }

@@ -24,9 +24,13 @@ public class OutOfReachException extends StoreException {
 
     /** Whether a failure may be a store's or this machine's, rather than something that was found wrong with what has been read. */
     public static boolean mayExplain(StoreException failure) {
-        return chainOf(failure).noneMatch(each -> each instanceof MissingDataException || each instanceof RecordFailure)
-                && chainOf(failure)
-                        .anyMatch(each -> each instanceof OutOfReachException || !(each instanceof StoreException));
+        if (chainOf(failure).anyMatch(MissingDataException.class::isInstance)) {
+            return false;
+        }
+        // A sound record cannot be decoded while the registry that has its schema is out of reach.
+        return behind(failure).isPresent()
+                || (chainOf(failure).noneMatch(RecordFailure.class::isInstance)
+                        && !chainOf(failure).allMatch(StoreException.class::isInstance));
     }
 
     /** For a {@code catch} that passes over what is absent or damaged. */

@@ -15,6 +15,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.error.OutOfReachException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestCatalogTest {
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -57,6 +60,18 @@ class RestCatalogTest {
         assertThatThrownBy(() -> new RestTable("http://me:secret@localhost", "", "a.b"))
                 .hasMessageContaining("without a user")
                 .hasMessageNotContaining("secret");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {429, 502, 503, 504})
+    void aCatalogThatIsBusyOrDownIsOutOfReach(int status) {
+        server.createContext("/api/v1/p", exchange -> reply(exchange, status, Map.of()));
+        assertThatThrownBy(() -> follow("", "a.b.c d", "/lake", url))
+                .isInstanceOf(OutOfReachException.class)
+                .hasMessageEndingWith("status " + status);
+
+        server.stop(0);
+        assertThatThrownBy(() -> follow("", "a.b.c d", "/lake", url)).isInstanceOf(OutOfReachException.class);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -144,7 +145,8 @@ public final class IcebergProvider implements FileStore.Provider {
         try (SupportsPrefixOperations io = fileIo(location, settings)) {
             return OwnerTables.around(io, location.isLocal() ? location.resolved() : Layout.rootOf(location));
         } catch (StoreException cannotBeOpened) {
-            // Whoever defines a table need not be able to reach its stores. A mover checks again.
+            OutOfReachException.rethrowFrom(cannotBeOpened);
+            // Whoever defines a table need not have its stores' settings. A mover checks again.
             return Optional.empty();
         }
     }

@@ -49,7 +49,11 @@ final class OwnerTables {
                 }
             }
         } catch (RuntimeException notListable) {
-            // fedcat needs no right to list anything above its own location.
+            // fedcat needs no right to list anything above its own location. Only S3's refusals can be told from
+            // failures.
+            if (directory.startsWith("s3")) {
+                OutOfReachException.rethrowUnlessDenied(notListable);
+            }
         }
         return Optional.empty();
     }
@@ -110,6 +114,7 @@ final class OwnerTables {
                             path,
                             BinaryOperator.maxBy(Comparator.comparingLong(OwnerTables::versionOf))));
         } catch (RuntimeException notListable) {
+            OutOfReachException.rethrowUnlessDenied(notListable);
             return Optional.empty();
         }
         return lastByNaming.values().stream()

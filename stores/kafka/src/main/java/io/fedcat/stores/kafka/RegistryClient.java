@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,7 +33,7 @@ final class RegistryClient {
     record Refusal(@JsonProperty("error_code") int code) {}
 
     /** A request that has failed on each try. */
-    static final class Failure extends StoreException {
+    static final class Failure extends OutOfReachException {
         /** Of HTTP, or 0 if there was no reply. */
         final int status;
 

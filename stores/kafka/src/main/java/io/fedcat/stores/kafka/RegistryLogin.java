@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -82,7 +82,7 @@ final class RegistryLogin {
                 yield options.get("username") + ":" + options.get("password");
             }
             default ->
-                throw new StoreException(
+                throw new OutOfReachException(
                         "expected URL, USER_INFO or SASL_INHERIT in basic.auth.credentials.source; found %.100s"
                                 .formatted(source));
         };
@@ -97,7 +97,7 @@ final class RegistryLogin {
             case "STATIC_TOKEN" -> settings.required("bearer.auth.token", "the registry's login is STATIC_TOKEN");
             case "OAUTHBEARER" -> issued();
             default ->
-                throw new StoreException(
+                throw new OutOfReachException(
                         "expected STATIC_TOKEN or OAUTHBEARER in bearer.auth.credentials.source; found %.100s"
                                 .formatted(source));
         };

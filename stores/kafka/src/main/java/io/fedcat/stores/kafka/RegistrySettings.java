@@ -1,5 +1,6 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -70,7 +71,7 @@ final class RegistrySettings {
     String required(String name, String since) {
         String value = get(name);
         if (value == null) {
-            throw new StoreException("expected the setting %s, since %s; found none".formatted(name, since));
+            throw new OutOfReachException("expected the setting %s, since %s; found none".formatted(name, since));
         }
         return value;
     }

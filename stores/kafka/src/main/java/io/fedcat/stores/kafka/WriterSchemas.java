@@ -1,6 +1,7 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.SchemaAwaitedException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
@@ -188,7 +189,7 @@ final class WriterSchemas {
     private String required(String setting) {
         String value = settings.get(setting);
         if (value == null) {
-            throw new StoreException(
+            throw new OutOfReachException(
                     "expected the setting %s, since a record names its schema; found none. If no record should, set it to 'none'"
                             .formatted(setting));
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.SchemaAwaitedException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.kafka.StandInRegistry.Answer;
@@ -81,6 +82,29 @@ class RegistryContractTest {
 
         registry.meddling = request -> new Answer(status, "busy");
         assertThatExceptionOfType(UnreadableRecordException.class).isThrownBy(() -> read(registry.schemas()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 403, 404, 500, 503})
+    void aRegistryThatFailsOrRefusesProvesNoLoss(int status) {
+        registry.add(OF_LONG);
+        registry.meddling = request -> new Answer(status, "not now");
+
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> read(registry.schemas("schema.registry.max.retries", "0")))
+                .matches(OutOfReachException::mayExplain);
+    }
+
+    @Test
+    void norDoesOneThatIsDownOrThatThisProcessDoesNotKnow() {
+        WriterSchemas down = registry.schemas("schema.registry.max.retries", "0");
+        registry.close();
+
+        for (WriterSchemas schemas : List.of(down, TestSchemas.of(Map.of()))) {
+            assertThatExceptionOfType(UnreadableRecordException.class)
+                    .isThrownBy(() -> read(schemas))
+                    .matches(OutOfReachException::mayExplain);
+        }
     }
 
     @Test
