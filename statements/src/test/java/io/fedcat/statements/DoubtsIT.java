@@ -3,6 +3,7 @@ package io.fedcat.statements;
 import static io.fedcat.statements.DebeziumRecordsIT.change;
 import static io.fedcat.statements.DebeziumRecordsIT.withSchema;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.UpsertSpec;
@@ -12,6 +13,7 @@ import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.keyed.Rekeying;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,28 @@ class DoubtsIT extends KeyedTables {
         send();
         assertThat(rows()).containsExactly("2:a", "3:b", "4:c");
         assertThat(table().edits().setAside()).isZero();
+    }
+
+    /** Its rows and graves hold times, and each of those is far above any lsn. */
+    @Test
+    void aFilledTableTakesThatOrderOnlyInANewColumn() {
+        alter(new SchemaEdit.Remap("seq", "log", "source.ts_ms"));
+        send(Stream.of(row("c", 1, 1, "a"), row("c", 2, 2, "b"), row("c", 3, 3, "c"), row("d", 10, 3, "c"))
+                .map(change -> at(1_000_000, change).replace("\"lsn\"", "\"pos\""))
+                .toArray(String[]::new));
+        moveAndFold();
+        send(row("u", 20, 1, "changed"), row("d", 30, 2, "b"), row("c", 40, 3, "again"));
+        assertThatThrownBy(() -> alter(new SchemaEdit.Remap("seq", "log", "source.lsn")))
+                .hasMessageContaining("add-column");
+
+        alter(new SchemaEdit.Add("lsn", ColumnType.parse("long")));
+        alter(new SchemaEdit.Remap("lsn", "log", "source.lsn"));
+        Rekeying.apply(
+                context(), new UpsertSpec(List.of("lsn"), Upsert.Format.DEBEZIUM, 0), Set.of(Rekeying.Loss.DELETES));
+        send();
+        assertThat(rows()).containsExactly("1:changed", "3:again");
+        assertThat(table().edits().setAside()).isZero();
+        assertVerified();
     }
 
     /** The source keeps (1, a) under a deferrable key. Had the table guessed otherwise, the swap would lose a row. */

@@ -144,6 +144,9 @@ final class Alters {
                         remap.source(), column.name());
             }
             KeyedRules.requireRemappable(table, table.source(remap.source()), column);
+            if (draft.level().has(FormatLevel.LEVEL_18)) {
+                KeyedRules.requireComparableOrder(table, table.source(remap.source()), column, remap.field());
+            }
             MappingEditor mapping =
                     requireNonNull(mappings.get(table.source(remap.source()).name()));
             mapping.keyOf(column).ifPresent(this::abandon);

@@ -108,7 +108,7 @@ final class FormerFields {
                 .toList();
     }
 
-    private static String pathOf(String key) {
+    static String pathOf(String key) {
         return without(PAYLOAD, LogField.parse(key).path());
     }
 

@@ -13,6 +13,7 @@ import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.SourcePosition;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.Objects;
@@ -76,6 +77,25 @@ final class KeyedRules {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected a keyed table's key and order to be remapped only in a log that shows no rows; found '%s' in '%s'",
                     column.name(), source.name());
+        }
+    }
+
+    /** Rows and graves keep the orders that they have. If those are times, they would outrank every later {@code source.lsn}. */
+    static void requireComparableOrder(Table table, Source log, Column column, String field) {
+        Schema schema = table.schema();
+        if (schema.recordFormat() != Upsert.Format.DEBEZIUM
+                || !schema.orderColumns().contains(column)
+                || table.edits().count() == 0) {
+            return;
+        }
+        String path = FormerFields.pathOf(field);
+        String present = FormerFields.pathOf(
+                log.mapping().get(schema.columns().indexOf(column)).name());
+        if (SourcePosition.isOfTheSource(path) && !path.equals(present)) {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected the order '%s' to keep its field, since the rows of %s have values of that; found '%.100s'. Give it a new column with"
+                            + " 'fedcat schema add-column' and 'remap-column', and name that in 'fedcat table upsert --order-by COLUMN --forget-deletes'",
+                    column.name(), table.name(), path);
         }
     }
 
