@@ -42,8 +42,14 @@ final class ConnectorSettings {
         if (!config.path("skipped.operations").asText("t").strip().matches("(?i)(none)?")) {
             lacking.add("skipped.operations=none, so that it sends every change and TRUNCATE");
         }
-        if (config.path("snapshot.mode").asText().strip().equalsIgnoreCase("always")) {
-            lacking.add("snapshot.mode=initial, so that it sends the deletes before a restart");
+        if (has(config, "snapshot.mode", "always|when_needed|initial_only")) {
+            lacking.add("snapshot.mode=initial, so that it sends every change, also the deletes before a restart");
+        }
+        if (has(config, "errors.tolerance", "all")) {
+            lacking.add("errors.tolerance=none, so that it drops no record that it cannot convert or send");
+        }
+        if (has(config, "event.processing.failure.handling.mode", "warn|skip|ignore")) {
+            lacking.add("event.processing.failure.handling.mode=fail, so that it passes over no change");
         }
         String converter = config.path("value.converter").asText().strip();
         Setting keeping = KEEPING_NULLS.get(converter);
@@ -60,8 +66,14 @@ final class ConnectorSettings {
                     "expected the connector to have %s; found other settings. Mend that, have it take a new snapshot into an empty topic, and run this again"
                             .formatted(String.join(", and ", lacking)));
         }
-        note.accept(
-                "The connector sends every change. If it kept nulls when it took its snapshot, add 'nulls: kept' to the upsert");
+        note.accept((has(config, "transforms", ".+")
+                        ? "Check that the connector's transforms drop no record"
+                        : "The connector sends every change")
+                + ". If it kept nulls when it took its snapshot, add 'nulls: kept' to the upsert");
+    }
+
+    private static boolean has(JsonNode config, String setting, String values) {
+        return config.path(setting).asText().strip().matches("(?i)" + values);
     }
 
     private static JsonNode configOf(URI connector) {

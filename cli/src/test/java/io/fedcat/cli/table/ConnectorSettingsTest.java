@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Against a stand-in for Kafka Connect's REST API. */
@@ -37,6 +38,31 @@ class ConnectorSettingsTest {
         Properties config = ofTheGuide();
         config.remove(setting);
         assertThatThrownBy(() -> check(config)).hasMessageContaining(setting).hasMessageNotContaining("secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "errors.tolerance, all",
+        "event.processing.failure.handling.mode, warn",
+        "event.processing.failure.handling.mode, SKIP",
+        "snapshot.mode, initial_only",
+        "snapshot.mode, when_needed",
+        "snapshot.mode, always"
+    })
+    void soIsASettingThatPassesOverChanges(String setting, String value) throws IOException {
+        Properties config = ofTheGuide();
+        config.setProperty(setting, value);
+        assertThatThrownBy(() -> check(config)).hasMessageContaining(setting);
+    }
+
+    @Test
+    void nothingIsPromisedOfATransform() throws IOException {
+        Properties config = ofTheGuide();
+        config.setProperty("transforms", "filter");
+        check(config);
+        assertThat(notes)
+                .anyMatch(note -> note.contains("transforms"))
+                .noneMatch(note -> note.contains("every change"));
     }
 
     @Test
