@@ -14,7 +14,7 @@ No new field says that a table was keyed before. A keyed table kills the positio
 That also refuses a table that was never keyed but had an `UPDATE`, whose new row has lost its place in the log. A table that was keyed, and never replaced or deleted a row, passes, and rightly.
 
 With a whole log, each key that has a delete is played through `Precedence`, as a publisher would have. `KeyHistoriesIT` compares 1,296 histories, keyed after two, three and four records.
-Where lanes have no timestamps, it is played in both orders of the lanes, and different ends are refused. So is an `INSERT` whose order does not place it after its key's deletes.
+Where lanes have no timestamps, it is played with each lane last, and different ends are refused. So is an `INSERT`, or a row store's row, whose order does not place it after its key's deletes.
 
 `--off` first made the table plain and forgot its graves in one edit. A table that has lost a dead file takes no edit, and its salvage needs `--off`. So they are two commits.
 

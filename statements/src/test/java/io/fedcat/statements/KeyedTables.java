@@ -57,6 +57,7 @@ abstract class KeyedTables {
     final Stores stores = new Stores();
     final SqlEngine engine = new SqlEngine(stores);
     Statements statements;
+    int lanes = 2;
 
     /** It keeps its index from one round to the next. */
     Publisher publisher;
@@ -121,7 +122,7 @@ abstract class KeyedTables {
     SourceSpec log(@Nullable UpsertSpec upsert) {
         Map<String, String> mapping = DEBEZIUM.equals(upsert) ? Map.of("seq", "source.lsn") : Map.of();
         return new SourceSpec(
-                "log", SourceKind.LOG, dir.resolve("log").toString(), 2, LaneVector.EMPTY, null, 0, mapping);
+                "log", SourceKind.LOG, dir.resolve("log").toString(), lanes, LaneVector.EMPTY, null, 0, mapping);
     }
 
     void send(String... records) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.row.Row;
@@ -14,12 +17,16 @@ import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.keyed.Rekeying;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -69,6 +76,60 @@ class KeyingAgainIT extends KeyedTables {
         publisher.close();
         save(new DetachSource(TABLE, table().schema().id(), "log"));
         assertRefused(ORDERED, "another source");
+    }
+
+    @Test
+    void evenIfThatLogLeftNoRowAndIsOlderThanTheRetention() {
+        create(null);
+        send(delete(1, 6));
+        moveAndFold();
+        publisher.close();
+        save(new DetachSource(TABLE, table().schema().id(), "log"));
+        awaitTheHorizon();
+        assertRefused(ORDERED, "another source");
+    }
+
+    @Test
+    void aRowOfAFormerRowStoreStaysOnlyIfItsOrderTellsThatItFollowsItsKeysDelete() {
+        create(null);
+        send(delete(1, 6));
+        save(new AttachSource(
+                TABLE,
+                table().schema().id(),
+                SourceSpec.rows("rows", dir.resolve("rows").toString(), 1)));
+        new Ingester(context(), "rows").write(List.of(Map.of("id", 1, "seq", 7L, "status", "later")));
+        new Mover(context(), Route.of("rows", "files").every(Duration.ZERO)).drain();
+        save(new DetachSource(TABLE, table().schema().id(), "rows"));
+        assertRefused(UNORDERED, "which came first");
+        awaitTheHorizon();
+        key(ORDERED);
+        assertThat(rows()).containsExactly("1:later");
+    }
+
+    @Test
+    void aRowInALaneBetweenTwoDeletesMayBeTheLatest() {
+        lanes = 3;
+        create(null);
+        append(1, List.of(put(1, 1, "either")));
+        append(2, List.of(delete(1, 1)));
+        send(delete(1, 1));
+        assertRefused(UNORDERED, "different lanes");
+    }
+
+    @Test
+    void ofAKeysRowsInSeveralLanesTheOneThatWasSentLastStays() {
+        lanes = 3;
+        create(null);
+        append(2, List.of(sentAt(10, put(1, 1, "first")), sentAt(30, put(2, 1, "last"))));
+        append(1, List.of(sentAt(20, put(1, 1, "second")), sentAt(20, put(3, 2, "higher"))));
+        send(
+                sentAt(15, put(1, 1, "between")),
+                sentAt(20, put(2, 1, "first")),
+                sentAt(30, put(1, 1, "last")),
+                sentAt(30, put(3, 1, "lower")));
+        moveAndFold();
+        key(ORDERED);
+        assertThat(rows()).containsExactly("1:last", "2:last", "3:higher");
     }
 
     @ParameterizedTest
@@ -160,6 +221,15 @@ class KeyingAgainIT extends KeyedTables {
         assertThatThrownBy(() -> key(upsert)).hasMessageContaining(cause).hasMessageContaining("--rows-as-they-are");
         assertThat(table().keyed()).isFalse();
         assertThat(rows()).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    private void awaitTheHorizon() {
+        long changedAt = table().changedAt();
+        await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> {
+            alter(new SchemaEdit.Rename("status", "state"));
+            alter(new SchemaEdit.Rename("state", "status"));
+            return client.clock().join().horizon() > changedAt;
+        });
     }
 
     private void trim() {

@@ -16,7 +16,8 @@ final class Duplicates {
     private Duplicates() {}
 
     /**
-     * Of rows that {@link Precedence} ranks alike, one of the table's present log stays, and then the last of the highest lane.
+     * Of rows that {@link Precedence} ranks alike, one of the table's present log stays, and then the last of its lane. Of several lanes' it is the one
+     * that was sent last, or the highest lane's if the log has no timestamps for them.
      *
      * @param table with the schema that it is to have
      * @param takes is offered each row, on many threads, and says whether it judges that one itself
@@ -25,6 +26,7 @@ final class Duplicates {
         Comparator<Version> byAge = byAge(table);
         KeyMap winners = new KeyMap(table.schema().orderColumns().size());
         DeadSet.Builder losers = new DeadSet.Builder();
+        LaneTies ties = new LaneTies(table);
         LiveRows live = LiveRows.keysOf(stores, table);
         live.forAll(live.eachKey((key, version) -> {
             if (!takes.test(key, version)) {
@@ -32,12 +34,13 @@ final class Duplicates {
                     boolean isOtherLater = byAge.compare(one, other) < 0;
                     synchronized (losers) {
                         losers.add((isOtherLater ? one : other).origin());
+                        ties.note(key, one, other);
                     }
                     return isOtherLater ? other : one;
                 });
             }
         }));
-        return losers.build();
+        return ties.settle(stores, winners, losers.build());
     }
 
     /** The winner sorts last. */

@@ -2,7 +2,7 @@ package io.fedcat.workers.keyed;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.retention.Retention;
+import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.LaneVector;
@@ -10,8 +10,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.turn.TableClient;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 
 /** Keying applies a plain table's deletes only if its log tells its whole past. See journal/decisions/keying-needs-a-whole-log.md. */
@@ -39,16 +38,12 @@ final class PlainPast {
 
     /** @param former the sources that the table has rows of, and no longer has. Only a row store is known to have had no deletes. */
     static void requireNoFormerLog(TableClient catalog, Table table, Set<String> former) {
-        Retention retention = catalog.retention();
-        Map<String, SourceKind> known = new HashMap<>();
-        retention.departed().stream()
-                .filter(gone -> gone.tableId() == table.id())
-                .forEach(gone -> known.put(gone.source(), gone.kind()));
-        retention.stores().stream()
-                .filter(store -> store.tableId() == table.id())
-                .forEach(store -> known.put(store.source(), store.kind()));
-        known.keySet().removeIf(name -> table.find(name).isPresent());
-        if (known.containsValue(SourceKind.LOG) || !known.keySet().containsAll(former)) {
+        List<FormerSource> detached = catalog.rowCounts().stream()
+                .flatMap(counts -> counts.formerSources().stream())
+                .filter(gone -> table.find(gone.name()).isEmpty())
+                .toList();
+        boolean hadALog = detached.stream().anyMatch(gone -> gone.takenBelow().size() > 0);
+        if (hadALog || !detached.stream().map(FormerSource::name).toList().containsAll(former)) {
             throw refusal(table, "that it has had another source, which may have had some");
         }
     }

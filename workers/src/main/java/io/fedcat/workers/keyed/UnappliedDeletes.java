@@ -147,8 +147,13 @@ final class UnappliedDeletes {
     private @Nullable Version asIfKeyed(
             Key key, History history, Map<Origin, Long> sentAtMs, Graves graves, Replays replays) {
         Outcome outcome = play(history, inTurn(history, sentAtMs, Comparator.naturalOrder()));
-        Outcome other = play(history, inTurn(history, sentAtMs, Comparator.reverseOrder()));
-        if (!Objects.equals(originOf(outcome.row), originOf(other.row))) {
+        // Whichever lane came last may decide.
+        if (history.all()
+                .filter(this::isARecord)
+                .map(record -> record.origin().lane())
+                .distinct()
+                .map(last -> play(history, inTurn(history, sentAtMs, endingWith(last))))
+                .anyMatch(other -> !Objects.equals(originOf(outcome.row), originOf(other.row)))) {
             throw PlainPast.refusal(
                     table,
                     "a delete and a row of its key in different lanes, and no timestamps that tell which came first");
@@ -163,27 +168,28 @@ final class UnappliedDeletes {
                 .filter(row -> outcome.row == null || byAge.compare(row, outcome.row) > 0)
                 .forEach(row -> replays.add(row.origin()));
         Version latest = Stream.concat(
-                        Stream.ofNullable(outcome.row), history.rows.stream().filter(UnappliedDeletes::isInserted))
+                        Stream.ofNullable(outcome.row), history.rows.stream().filter(this::hasNoPlace))
                 .max(byAge)
                 .orElse(null);
         if (latest != null
-                && isInserted(latest)
+                && hasNoPlace(latest)
                 && !history.deletes.stream()
                         .allMatch(delete ->
                                 delete.order().isKnown() && latest.order().isAbove(delete.order()))) {
             throw PlainPast.refusal(
-                    table, "a delete of a key that a statement has inserted, and nothing that tells which came first");
+                    table,
+                    "a delete of a key that a statement has inserted or a row store had, and nothing that tells which came first");
         }
         return latest;
     }
 
-    /** As a publisher would have. Loaded rows and those of a row store come before all records. */
+    /** As a publisher would have. Loaded rows come before all records. */
     private Outcome play(History history, List<Version> records) {
         Set<Origin> deletes = new HashSet<>();
         history.deletes.forEach(delete -> deletes.add(delete.origin()));
         boolean isOrdered = !table.schema().orderColumns().isEmpty();
         Version live = history.rows.stream()
-                .filter(row -> !isARecord(row) && !isInserted(row))
+                .filter(row -> !isARecord(row) && !hasNoPlace(row))
                 .max(byAge)
                 .orElse(null);
         Grave grave = null;
@@ -247,8 +253,13 @@ final class UnappliedDeletes {
         return table.find(row.origin().source()).isPresent();
     }
 
-    private static boolean isInserted(Version row) {
-        return row.origin().author() == Author.STATEMENT;
+    /** Whether it may have been written between any two records, as a statement's row and a row store's. */
+    private boolean hasNoPlace(Version row) {
+        return !isARecord(row) && row.origin().author() != Author.LOAD;
+    }
+
+    private static Comparator<Integer> endingWith(int last) {
+        return Comparator.<Integer, Boolean>comparing(lane -> lane == last).thenComparing(Comparator.naturalOrder());
     }
 
     private static @Nullable Origin originOf(@Nullable Version row) {
