@@ -17,6 +17,7 @@ The commands ran on one node and a real Kafka, with handwritten records. The old
 | That column added again with `--since`, and a replay of everything | No former value showed |
 | A delete in doubt in one of two lanes, then `--set-aside` | The other lane went on. The delete was listed, and the rows were right |
 | A `DELETE` while plain, and a trimmed tombstone | Keying was refused, and `--rows-as-they-are` kept exactly the rows shown |
+| The keyed tables' tests on a busy machine | [A purge ended early](../bugs/workers/a-purge-ended-before-forgotten-deletes-were-erased.md). Fixed |
 | `DebeziumLongIT` and `DebeziumInAvroLongIT` | Passed |
 
 The warning that a segment's head exists is harmless, as read from the code. A head is named by the ends that its round would reach, so a round that is tried again meets its own. The records are then published without segments.

@@ -21,6 +21,7 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.request.TakePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.Table;
@@ -452,6 +453,20 @@ class KeyedTableIT extends KeyedTables {
         try (Stream<Path> files = Files.walk(dir.resolve("files"))) {
             assertThat(files).noneMatch(file -> file.toString().contains(".graves"));
         }
+    }
+
+    @Test
+    void aPurgeWaitsWhileAnOlderVersionHasForgottenDeletes() {
+        create(ORDERED);
+        sql("INSERT INTO @ VALUES (1, 1, 'kept'), (2, 19840229, 'deleted')");
+        sql("DELETE FROM @ WHERE id = 2");
+        Purge purge = new Purge(context());
+        assertThat(Patience.until(Patience.LONG, () -> purge.round().isComplete()))
+                .isTrue();
+
+        client.submit(new TakePin("held", null, "test", 3_600_000)).join().orThrow();
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DELETES));
+        assertThat(purge.round().waiting()).anyMatch(what -> what.contains("forgotten deletes"));
     }
 
     /** So no purge can erase that order by itself. */

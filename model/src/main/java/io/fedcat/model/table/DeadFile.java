@@ -11,6 +11,9 @@ import io.fedcat.model.codec.Packing;
  * @param origins how many it holds. No origin is in two files of one cut.
  */
 public record DeadFile(String path, long origins) {
+    /** How the path of one that {@link #holdsGraves} ends. */
+    public static final String GRAVES = ".graves";
+
     public static final Packing<DeadFile> PACKING = new Packing<>() {
         @Override
         public void write(ByteWriter out, DeadFile file) {

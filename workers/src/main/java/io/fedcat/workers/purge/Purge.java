@@ -7,6 +7,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -148,6 +149,7 @@ public final class Purge {
         lanes.search(found);
         files.search(found, !found.isEmpty());
         corrected.search(found);
+        awaitForgottenGraves(found);
         if (!dead.isEmpty() || corrected.version() > 0) {
             requireCollected(found);
             new TableRecovery(context)
@@ -168,6 +170,17 @@ public final class Purge {
                 && found.retention().horizon() >= neededAt
                 && stalls.hasLasted("all", context.patience().multipliedBy(LONG_WAIT))) {
             found.stuck("what is waiting has stayed although the horizon has passed it");
+        }
+    }
+
+    /** They have the orders of deleted rows. A table that still has graves is told of those instead. */
+    private static void awaitForgottenGraves(Leftovers found) {
+        if (found.table().edits().ofGraves().isEmpty()
+                && found.retention().stores().stream()
+                        .filter(store -> store.tableId() == found.table().id())
+                        .flatMap(store -> store.deadFiles().stream())
+                        .anyMatch(path -> path.endsWith(DeadFile.GRAVES))) {
+            found.waiting("older versions hold the forgotten deletes until the horizon has passed");
         }
     }
 

@@ -39,7 +39,7 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements DeadFiles {
     private static final String ENDING = ".dead";
     static final String TWIN = ".twin";
-    private static final String GRAVES = ".graves";
+    private static final String GRAVES = DeadFile.GRAVES;
     private static final Pattern COUNT_OF_GRAVES = Pattern.compile("\\.(\\d{1,9})\\.crc32c-");
 
     private static final Pattern ORDER_OF_GRAVES =
