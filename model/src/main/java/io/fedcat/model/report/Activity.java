@@ -1,5 +1,6 @@
 package io.fedcat.model.report;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.LaneVector;
 import java.util.List;
@@ -13,6 +14,10 @@ public record Activity(long clockMs, List<Lag> lags, List<Refusal> refusals, Tab
     public Activity {
         lags = List.copyOf(lags);
         refusals = List.copyOf(refusals);
+    }
+
+    public Activity readableBy(FormatLevel client) {
+        return new Activity(clockMs, lags, refusals, health.readableBy(client));
     }
 
     /** @param lagMs for each lane of the source, how long it has held positions without a hand-off */

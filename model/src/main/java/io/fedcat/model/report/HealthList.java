@@ -1,5 +1,6 @@
 package io.fedcat.model.report;
 
+import io.fedcat.model.FormatLevel;
 import java.util.List;
 
 /**
@@ -10,5 +11,10 @@ import java.util.List;
 public record HealthList(List<TableHealth> tables, boolean more) {
     public HealthList {
         tables = List.copyOf(tables);
+    }
+
+    public HealthList readableBy(FormatLevel client) {
+        return new HealthList(
+                tables.stream().map(table -> table.readableBy(client)).toList(), more);
     }
 }

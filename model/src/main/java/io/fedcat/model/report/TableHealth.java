@@ -1,6 +1,7 @@
 package io.fedcat.model.report;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
 import java.util.List;
@@ -53,5 +54,12 @@ public record TableHealth(
     public TableHealth {
         sources = List.copyOf(sources);
         problems = List.copyOf(problems);
+    }
+
+    /** A client below level 18 fails on a reply with {@link Status#INCOMPLETE}. It gets the status that its release gave, with the problem. */
+    public TableHealth readableBy(FormatLevel client) {
+        return status != Status.INCOMPLETE || client.has(FormatLevel.LEVEL_18)
+                ? this
+                : new TableHealth(name, Status.HEALTHY, pool, sources, problems, badRecords);
     }
 }

@@ -38,8 +38,13 @@ import org.jspecify.annotations.Nullable;
 /** The linearizable reads. Each checks its parameters, waits for the barrier, and only then looks at the catalog. */
 final class ReadEndpoints {
     /** See {@link HttpExchange#parserLevel}. */
-    private static final Set<Query.Kind> HARMLESS_TO_OTHER_TOOLS =
-            Set.of(Query.Kind.CLAIMS, Query.Kind.ROW_COUNTS, Query.Kind.RESTORES);
+    private static final Set<Query.Kind> HARMLESS_TO_OTHER_TOOLS = Set.of(
+            Query.Kind.CLAIMS,
+            Query.Kind.ROW_COUNTS,
+            Query.Kind.RESTORES,
+            Query.Kind.HEALTH,
+            Query.Kind.TROUBLED_TABLES,
+            Query.Kind.ACTIVITY);
 
     /** A node that is cut off hears of no change, so a waiting request passes the barrier again this often. */
     private static final long RECHECK_MS = 500;

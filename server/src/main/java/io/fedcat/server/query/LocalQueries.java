@@ -65,9 +65,12 @@ public record LocalQueries(
             case TABLES -> json(tables(catalog, query, asker));
             case HEALTH ->
                 json(monitor.health()
-                        .of(catalog, catalog.tables(query.name(), query.pageAfter(), query.limit(), asker)));
+                        .of(catalog, catalog.tables(query.name(), query.pageAfter(), query.limit(), asker))
+                        .readableBy(query.client()));
             case TROUBLED_TABLES ->
-                json(monitor.health().troubled(catalog, table -> asker.has(Privilege.READ, table), query.limit()));
+                json(monitor.health()
+                        .troubled(catalog, table -> asker.has(Privilege.READ, table), query.limit())
+                        .readableBy(query.client()));
             case PINS -> json(visibleTo(asker, catalog.pins()));
             case RESTORES -> json(catalog.restores(query.pageAfter(), query.limit()));
             case CLAIMS -> json(catalog.claims(query.table()).readableBy(query.client()));
@@ -79,7 +82,8 @@ public record LocalQueries(
             case RETENTION_SINCE ->
                 json(WALKS.during(gathered -> catalog.retentionSince(query.table(), query.version(), gathered)));
             case SCHEMAS -> json(WALKS.during(gathered -> catalog.schemas(query.table(), gathered)));
-            case ACTIVITY -> json(monitor.activity(catalog, query.table(), asker));
+            case ACTIVITY ->
+                json(monitor.activity(catalog, query.table(), asker).readableBy(query.client()));
             case HISTORY -> json(catalog.history(query.table(), query.version(), query.limit()));
             case CHANGES -> json(catalog.changesAfter(query.table(), query.version(), query.limit()));
             case CUT_AT_PIN -> json(cutAtPin(catalog, query));

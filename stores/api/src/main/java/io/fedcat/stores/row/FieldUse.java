@@ -161,7 +161,7 @@ public final class FieldUse {
     }
 
     /** It is null if the object had keys, and all of them go. */
-    private static @Nullable String restOf(JsonParser json, String text, String parent, Predicate<String> goes)
+    private @Nullable String restOf(JsonParser json, String text, String parent, Predicate<String> goes)
             throws IOException {
         StringBuilder kept = new StringBuilder();
         boolean hadKeys = false;
@@ -173,7 +173,7 @@ public final class FieldUse {
                 json.skipChildren();
                 continue;
             }
-            String value = token == JsonToken.START_OBJECT ? restOf(json, text, path, goes) : asWritten(json, text);
+            String value = token == JsonToken.START_OBJECT ? restOf(json, text, path, goes) : valueOf(json, text, path);
             if (value != null) {
                 kept.append(kept.isEmpty() ? "\"" : ",\"")
                         .append(JsonStringEncoder.getInstance().quoteAsString(key))
@@ -184,13 +184,28 @@ public final class FieldUse {
         return hadKeys && kept.isEmpty() ? null : "{" + kept + "}";
     }
 
-    private static String asWritten(JsonParser json, String text) throws IOException {
+    /** As it was written, but for the objects in a list. No column's path leads into those, so they lose only what is left out. */
+    private String valueOf(JsonParser json, String text, String path) throws IOException {
         if (json.currentToken() != JsonToken.VALUE_STRING && json.currentToken() != JsonToken.START_ARRAY) {
             return json.getText();
         }
-        int start = (int) json.currentTokenLocation().getCharOffset();
-        json.skipChildren().finishToken();
-        return text.substring(start, (int) json.currentLocation().getCharOffset());
+        StringBuilder kept = new StringBuilder();
+        int from = (int) json.currentTokenLocation().getCharOffset();
+        for (int open = json.currentToken() == JsonToken.START_ARRAY ? 1 : 0; open > 0; ) {
+            switch (json.nextToken()) {
+                case START_ARRAY -> open++;
+                case END_ARRAY -> open--;
+                case START_OBJECT -> {
+                    kept.append(text, from, (int) json.currentTokenLocation().getCharOffset());
+                    kept.append(Objects.requireNonNullElse(restOf(json, text, path, this::leavesOut), "{}"));
+                    from = (int) json.currentLocation().getCharOffset();
+                }
+                default -> {}
+            }
+        }
+        json.finishToken();
+        return kept.append(text, from, (int) json.currentLocation().getCharOffset())
+                .toString();
     }
 
     private boolean isRead(String path, long[] first, long position) {

@@ -207,7 +207,9 @@ final class RecordDecoder {
     }
 
     private Named withRenames(SchemaName name, WriterSchema schema) {
-        return new Named(name, schema, new Renames(schema, () -> schemas.history(name, part, schema.recordName())));
+        boolean onlyNames = columns.undecodable() instanceof FieldWatch watch && watch.wantsJson();
+        return new Named(
+                name, schema, new Renames(schema, () -> schemas.history(name, part, schema.recordName(), onlyNames)));
     }
 
     /** Begins the wait for the schemas that a later record seems to name. Returns whether that is of use for more records. */

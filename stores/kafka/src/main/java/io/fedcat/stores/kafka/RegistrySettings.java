@@ -39,6 +39,7 @@ final class RegistrySettings {
             "proxy.host",
             "proxy.port",
             "unknown.schema.wait.ms",
+            "renamed.fields",
             "key.subject.name.strategy",
             "value.subject.name.strategy");
 

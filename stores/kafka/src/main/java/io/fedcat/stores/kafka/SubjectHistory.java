@@ -1,19 +1,45 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.stores.error.StoreException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The versions of a subject, oldest first. It asks for each only once it is needed. Any number of threads may use it. */
 final class SubjectHistory {
     /** For so long it is believed that no later version exists. A newer writer's own schema needs no history to be read. */
     private static final Duration END_KEPT_FOR = Duration.ofMinutes(1);
 
+    /** Which refusals of the versions a reader cannot take for their end. */
+    enum Need {
+        /** It only names fields. */
+        NONE,
+        /** Avro, whose renames show in the writer's own schema unless a column has the later name. A gateway may offer only ids. */
+        IF_OFFERED,
+        /** Protobuf, whose renames show nowhere else. */
+        ALWAYS;
+
+        boolean minds(RegistryClient.@Nullable Failure refusal) {
+            return refusal != null
+                    && this != NONE
+                    && (this == ALWAYS
+                            || refusal.status == HttpURLConnection.HTTP_UNAUTHORIZED
+                            || refusal.status == HttpURLConnection.HTTP_FORBIDDEN);
+        }
+    }
+
     private final RegistrySchemas registry;
     private final String subject;
     private final List<WriterSchema> versions = new ArrayList<>();
     private int next = 1;
+
+    /** Why the last request for the next version gave none, unless there is none. */
+    private RegistryClient.@Nullable Failure refusal;
+
     private long endKeptUntilNanos = System.nanoTime();
 
     SubjectHistory(RegistrySchemas registry, String subject) {
@@ -27,9 +53,15 @@ final class SubjectHistory {
     }
 
     /** @param probe throws unless the registry gives a schema by its id */
-    synchronized Optional<WriterSchema> at(int index, Runnable probe) {
-        while (index >= versions.size() && System.nanoTime() - endKeptUntilNanos >= 0) {
+    synchronized Optional<WriterSchema> at(int index, Need need, Runnable probe) {
+        while (index >= versions.size() && (System.nanoTime() - endKeptUntilNanos >= 0 || need.minds(refusal))) {
             Optional<WriterSchema> version = nextIfOffered(probe);
+            if (need.minds(refusal)) {
+                throw new StoreException(
+                        "expected the versions of the subject '%.200s', which tell whether a field was renamed. Let the registry's login read them, or set schema.registry.renamed.fields to 'none' if no producer renames one"
+                                .formatted(subject),
+                        Objects.requireNonNull(refusal));
+            }
             version.ifPresent(versions::add);
             if (version.isEmpty()) {
                 endKeptUntilNanos = System.nanoTime() + END_KEPT_FOR.toNanos();
@@ -42,12 +74,15 @@ final class SubjectHistory {
     private Optional<WriterSchema> nextIfOffered(Runnable probe) {
         for (boolean isUp = false; ; isUp = true) {
             try {
-                return next();
+                Optional<WriterSchema> version = next();
+                refusal = null;
+                return version;
             } catch (RegistryClient.Failure e) {
                 if (e.isOverload()) {
                     throw e;
                 }
                 if (isUp) {
+                    refusal = e;
                     return Optional.empty();
                 }
                 probe.run();

@@ -104,8 +104,12 @@ final class WriterSchemas {
         return metAtNanos.size() < MOST_AWAITED;
     }
 
-    /** The versions of the subject that a schema belongs to, oldest first. They are fetched as the stream is used. */
-    Stream<WriterSchema> history(SchemaName name, String part, String recordName) {
+    /**
+     * The versions of the subject that a schema belongs to, oldest first. They are fetched as the stream is used.
+     *
+     * @param onlyNames whether no value depends on them, so that they may end at a refusal
+     */
+    Stream<WriterSchema> history(SchemaName name, String part, String recordName, boolean onlyNames) {
         RegistrySchemas.Found own = name instanceof SchemaName.Registered registered
                 ? found.get(new Asked(registered, subjectOf(part)))
                 : null;
@@ -125,8 +129,13 @@ final class WriterSchemas {
                     .orElseThrow(() ->
                             new StoreException("expected the registry to still have a schema that it had; found none"));
         };
+        SubjectHistory.Need need = onlyNames || NONE.equals(ofRegistry.get("renamed.fields"))
+                ? SubjectHistory.Need.NONE
+                : own.schema() instanceof WriterSchema.Protobuf
+                        ? SubjectHistory.Need.ALWAYS
+                        : SubjectHistory.Need.IF_OFFERED;
         return Stream.iterate(0, index -> index + 1)
-                .map(index -> history.at(index, probe))
+                .map(index -> history.at(index, need, probe))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get);
     }

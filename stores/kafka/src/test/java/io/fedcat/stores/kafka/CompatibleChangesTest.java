@@ -8,6 +8,7 @@ import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.NarrowColumnException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.propose.FieldWatch;
 import io.fedcat.stores.row.Batch;
 import java.io.ByteArrayOutputStream;
@@ -154,6 +155,36 @@ class CompatibleChangesTest {
             }
             assertThat(protobuf(id, "0850", "never", "long")).isNull();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"401", "403", "404", "405", "501"})
+    void aRenamedProtobufFieldWaitsWhileTheVersionsAreRefused(int status) throws IOException {
+        String schema = "message_type {name: 'M' field {name: '%s' number: 1 type: TYPE_INT64}}";
+        registry.add(schema.formatted("weight"));
+        var record = StandInRegistry.record(registry.add(schema.formatted("kg")), new byte[] {0, 8, 80});
+        registry.meddling = request -> request.getRequestURI().getPath().startsWith("/subjects")
+                ? new StandInRegistry.Answer(status, "no")
+                : null;
+        WriterSchemas schemas = registry.schemas();
+        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
+        FieldWatch ofHealth = new FieldWatch(events.table(), events.source(), true);
+
+        new RecordDecoder(ofHealth.columns(), schemas)
+                .decode(
+                        new KafkaRecord.Consumed(record),
+                        Batch.Builder.of(ofHealth.columns().types(), 1, 0));
+
+        assertThat(ofHealth.unread()).containsExactly("kg");
+        assertThat(TopicSamplerTest.read(schemas, record, "kg", "long")).isEqualTo(80L);
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> TopicSamplerTest.read(schemas, record, "weight", "long"))
+                .withStackTraceContaining("schema.registry.renamed.fields");
+        assertThat(TopicSamplerTest.read(
+                        registry.schemas("schema.registry.renamed.fields", "none"), record, "other", "long"))
+                .isNull();
+        registry.meddling = request -> null;
+        assertThat(TopicSamplerTest.read(schemas, record, "weight", "long")).isEqualTo(80L);
     }
 
     @Test

@@ -31,6 +31,7 @@ final class RecordedProducer implements AutoCloseable {
                             "/subjects/" + subject.get("subject").asText() + "/versions/1")
                     .forEach(path -> serve(path, subject));
         }
+        answer(registry, "/subjects/", 404, "{\"error_code\": 40401}");
         registry.start();
     }
 

@@ -188,7 +188,7 @@ class RegistryContractTest {
     }
 
     @Test
-    void aThrottledHistoryMakesNoColumnNullButOneThatIsNotOfferedStopsNothing() {
+    void aThrottledOrForbiddenHistoryMakesNoColumnNullButOneThatIsNotOfferedStopsNoAvro() {
         registry.add(OF_LONG);
         Supplier<@Nullable Object> absent = () ->
                 TopicSamplerTest.read(registry.schemas(), StandInRegistry.record(1, new byte[] {14}), "other", "long");
@@ -198,6 +198,12 @@ class RegistryContractTest {
 
         registry.meddling =
                 request -> request.getRequestURI().getPath().startsWith("/subjects") ? new Answer(403, "no") : null;
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(absent::get)
+                .withStackTraceContaining("versions of the subject 'events-value'");
+
+        registry.meddling =
+                request -> request.getRequestURI().getPath().startsWith("/subjects") ? new Answer(404, "no") : null;
         assertThat(absent.get()).isNull();
     }
 

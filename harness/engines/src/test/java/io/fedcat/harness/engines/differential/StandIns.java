@@ -25,7 +25,14 @@ final class StandIns implements AutoCloseable {
             try (exchange) {
                 Map<String, ?> reply = replies.get(exchange.getRequestURI().getPath());
                 exchange.sendResponseHeaders(reply == null ? 404 : 200, 0);
-                exchange.getResponseBody().write(JSON.writeValueAsBytes(reply));
+                exchange.getResponseBody()
+                        .write(JSON.writeValueAsBytes(
+                                reply == null
+                                                && exchange.getRequestURI()
+                                                        .getPath()
+                                                        .startsWith("/subjects/")
+                                        ? Map.of("error_code", 40401)
+                                        : reply));
             }
         });
         server.start();
