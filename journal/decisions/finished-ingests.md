@@ -13,4 +13,5 @@ Date: 2027-01-10. Area: workers. Status: in use.
 
 A repeat reads all of its input, and is refused if that differs, or if the table was salvaged since. The newest 500 are kept.
 
-**What it does not cover.** A restore forgets what finished after its backup, as it does every commit. To keep 500 copies on a log's board would make each collector's round read them.
+**After a restore.** The catalog forgets what finished after its backup, while the log shows those rows again, so [a repeat doubled them](../bugs/workers/a-restore-forgot-finished-ingests.md).
+To keep 500 copies on a log's board would make each collector's round read them. So the board has one list of the names' hashes, of at most 10 kB. A name that is listed there from before the restore, and has no note, is refused.

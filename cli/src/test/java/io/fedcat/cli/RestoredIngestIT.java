@@ -82,6 +82,55 @@ class RestoredIngestIT {
     }
 
     @Test
+    void aNameThatFinishedAfterTheBackupIsNotWrittenAgain() throws IOException {
+        Path backup = dir.resolve("backup");
+        Path early = Files.writeString(dir.resolve("early.csv"), "id\n1\n");
+        Path late = Files.writeString(dir.resolve("late.csv"), "id\n2\n");
+        Path fresh = Files.writeString(dir.resolve("fresh.csv"), "id\n3\n");
+        try (LocalCluster cluster =
+                LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
+            catalogUrl = cluster.catalogUrl();
+            Path definition = Files.writeString(dir.resolve("table.yaml"), """
+                    table: t.events
+                    columns: [{name: id, type: long, key: true}]
+                    sources:
+                      - {name: log, kind: log, lanes: 1, location: log}
+                      - {name: rows, kind: rows, lanes: 1, location: rows}
+                    """);
+            run("table create -f", definition, "--store-dir", dir.resolve("stores"))
+                    .text();
+            run("ingest t.events --id early", early).text();
+            run("backup create --pin 1h", backup).text();
+            run("ingest t.events --id late", late).text();
+            run("ingest t.events --id row --source rows", fresh).text();
+        }
+
+        Path restored = dir.resolve("restored");
+        try {
+            Run.of("cluster up --nodes 1 --dir", restored, "--restore", backup).text();
+            catalogUrl = LocalCluster.open(restored).catalogUrl();
+            run("backup accept t.events --yes").text();
+
+            run("ingest t.events --id early", early).text();
+            run("ingest t.events --id other", Files.writeString(dir.resolve("other.csv"), "id\n4\n"))
+                    .text();
+            run("ingest t.events --id late", late).assertFailed(ExitCode.FAILED, "has since been restored");
+            run("ingest t.events --id late --forget late", late).assertFailed(ExitCode.FAILED, "new --id");
+            run("ingest t.events --id row --source rows", fresh).assertFailed(ExitCode.FAILED, "new --id");
+            run("ingest t.events --source rows --forget row", Files.createFile(dir.resolve("empty.jsonl")))
+                    .text();
+            run("ingest t.events --id row --source rows", fresh).text();
+
+            assertThat(run("sql --csv", "SELECT string_agg(id, ' ' ORDER BY id) AS ids FROM t.events")
+                            .text()
+                            .lines())
+                    .containsExactly("ids", "1 2 3 4");
+        } finally {
+            Run.of("cluster down --dir", restored);
+        }
+    }
+
+    @Test
     void aCommandThatForgetsDoesNotForgetItsOwnCopyAfterARestore() throws IOException {
         Path backup = dir.resolve("backup");
         String command = "ingest t.events --id job --forget job";

@@ -48,30 +48,51 @@ record Copies(WorkerContext context, Table table, Source source) {
                 .toList();
     }
 
-    /** A table that a restore has lost had a row store of its own here, whose rows an export brings into this one. */
+    /** Where this table's ingests leave their names. */
+    FinishedNames finishedNames() {
+        return new FinishedNames(table, board());
+    }
+
+    /** With those of the earlier tables of its name whose rows it may have. */
+    Stream<FinishedNames> allFinishedNames() {
+        Stream<Long> lost = source.kind() == SourceKind.LOG ? Stream.empty() : lostNamesakes(restoredAt());
+        return Stream.concat(Stream.of(table.id()), lost).map(id -> new FinishedNames(table, boardOf(id)));
+    }
+
     private Stream<Copy> ofLostNamesakes() {
-        long restoredAt = Blocking.await(context.client().catalogTag()).restoredAt();
+        long restoredAt = restoredAt();
+        return lostNamesakes(restoredAt)
+                .flatMap(id -> copiesOn(boardOf(id)).filter(copy -> copy.tableId() == id))
+                .filter(copy -> copy.beginning().restoredAt() != restoredAt);
+    }
+
+    /** A table that a restore has lost had a row store of its own here, whose rows an export brings into this one. */
+    private Stream<Long> lostNamesakes(long restoredAt) {
         return Stream.of(table)
                 .filter(any -> restoredAt > 0)
                 .flatMap(present -> context.stores().namePlatesAround(present).values().stream())
                 .map(NamePlates.Plate::tableId)
                 .distinct()
-                .filter(id -> id != table.id() && id < restoredAt)
-                .flatMap(id -> copiesOn(boardOf(id)).filter(copy -> copy.tableId() == id))
-                .filter(copy -> copy.beginning().restoredAt() != restoredAt);
+                .filter(id -> id != table.id() && id < restoredAt);
+    }
+
+    private long restoredAt() {
+        return Blocking.await(context.client().catalogTag()).restoredAt();
+    }
+
+    static Map<String, byte[]> notesOn(Board board) {
+        try {
+            return board.read();
+        } catch (MissingDataException neverJoined) {
+            // A log that has lost its board is refused before any append, with advice.
+            return Map.of();
+        }
     }
 
     private Stream<Copy> copiesOn(Board board) {
-
-        Map<String, byte[]> notes;
-        try {
-            notes = board.read();
-        } catch (MissingDataException neverJoined) {
-            // A log that has lost its board is refused before any append, with advice.
-            return Stream.empty();
-        }
-        return notes.entrySet().stream()
-                .filter(posted -> posted.getKey().startsWith(Board.INGEST_PREFIX))
+        return notesOn(board).entrySet().stream()
+                .filter(posted ->
+                        posted.getKey().startsWith(Board.INGEST_PREFIX) && !FinishedNames.isOne(posted.getKey()))
                 .flatMap(posted ->
                         Note.parse(new String(posted.getValue(), StandardCharsets.UTF_8), Copy.class).stream())
                 .filter(copy -> copy.catalogId().equals(table.catalogId())

@@ -19,7 +19,7 @@ import java.util.Optional;
  * @param lastSalvage the tag of the note that every salvage sets, or 0
  */
 record FinishedIngest(Digests finished, IngestTarget target, boolean forgot, long lastSalvage) {
-    private static final int KEPT = 500;
+    static final int KEPT = 500;
     private static final String START = "{\"finished\":";
 
     static FinishedIngest of(IngestNote note, Digests input, long lastSalvage) {

@@ -52,6 +52,7 @@ public record Forgetting(WorkerContext context, @Nullable String source) {
                             writer, store.writableLanes(written.lanes().count())));
                 }
                 copies.remove(posted);
+                copies.allFinishedNames().forEach(names -> names.remove(id));
             }
         }
         if (note.tag() != 0) {

@@ -35,6 +35,14 @@ final class Refusals {
                 UNKNOWN_SKIP);
     }
 
+    /** The table may or may not show its rows, and nothing says what its input was. */
+    static StoreException finishedBeforeARestore(String name) {
+        return new StoreException(
+                ("an ingest named %1$s has finished, but %2$s that does not know it. Nothing was written. Once the later rows are exported and ingested,"
+                                + " query the table, and ingest the rows that it lacks under a new --id. To use this name again, first run an ingest of an empty input with --forget %1$s")
+                        .formatted(quoted(name), RESTORED));
+    }
+
     /** The note is settled, and this input is not the one that it speaks of. */
     static StoreException differs(IngestNote note) {
         long done = note.lastRowDone();

@@ -203,6 +203,9 @@ public final class ResumableIngest {
         try {
             Table table = catalog.table();
             Copies copies = new Copies(context, table, table.source(source));
+            if (options.name() != null) {
+                copies.finishedNames().add(held.id(), held.says().beginning().restoredAt());
+            }
             copies.remove(copies.of(held.id()));
         } catch (RuntimeException e) {
             warning =

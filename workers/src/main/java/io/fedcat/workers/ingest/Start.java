@@ -73,6 +73,10 @@ final class Start {
      * @param forget the note that was forgotten first
      */
     HeldNote takeNote(IngestNotes notes, @Nullable String forget) {
+        if (name != null && isLostInARestore(name, notes)) {
+            showAllRowsOf(name, source, null);
+            throw Refusals.finishedBeforeARestore(name);
+        }
         Optional<HeldNote> earlier = notes.all().stream()
                 .filter(held -> isSame(held.says().beginning()))
                 .findFirst();
@@ -228,11 +232,19 @@ final class Start {
     /** The copies count too, since a restore may have lost the note or brought back the one that was forgotten. */
     private boolean isOfThisCommand(String id, IngestNotes notes) {
         return (id.equals(name)
-                        && notes.finished(id).filter(FinishedIngest::forgot).isPresent())
+                        && (notes.finished(id).filter(FinishedIngest::forgot).isPresent()
+                                || isLostInARestore(id, notes)))
                 || Stream.concat(
                                 notes.find(id).map(held -> held.says().beginning()).stream(),
                                 copies.of(id).stream().map(Copies.Copy::beginning))
                         .anyMatch(earlier -> earlier.forgot() && isSame(earlier));
+    }
+
+    /** Whether an ingest of this name has finished, of which the catalog knows nothing since its restore. */
+    private boolean isLostInARestore(String id, IngestNotes notes) {
+        return notes.restoredAt() > 0
+                && notes.note(id).tag() == 0
+                && copies.allFinishedNames().anyMatch(names -> names.hasFromBefore(notes.restoredAt(), id));
     }
 
     private boolean isSame(Beginning earlier) {
