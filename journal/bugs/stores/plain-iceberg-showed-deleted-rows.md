@@ -8,6 +8,6 @@ Date: 2027-01-10. Area: stores. Status: fixed. Ids: adoption/02.
 
 **Cause.** Dead origins are in files of fedcat's own, which no snapshot names.
 
-**Fix.** The folder [closes such a snapshot](../../decisions/closing-a-snapshot-to-plain-readers.md) to plain readers, and opens it again once its files have no dead row.
+**Fix.** The folder [closes such a snapshot](../../decisions/closing-a-snapshot-to-plain-readers.md) to plain readers, and opens it again once its files have no dead row. At first it did so only after a compaction, so one that failed in every round kept the snapshot open.
 
 **Test.** `PurgeIT.plainIcebergIsRefusedWhileAFileHasDeadRows`.

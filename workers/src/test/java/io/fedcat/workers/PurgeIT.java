@@ -22,6 +22,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.FileInventory;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.fedcat.stores.row.OriginRun;
@@ -137,6 +138,22 @@ class PurgeIT extends OnOwnCatalog {
 
         assertThat(purge().stuck()).isEmpty();
         assertThat(plainRows()).isEqualTo(9);
+    }
+
+    @Test
+    void plainIcebergIsRefusedAlthoughTheFolderCannotCompact() {
+        insert("plain", 1, 2, 3);
+        shipments.fold();
+        delete(2);
+        WorkerContext failing = shipments.context("folder").withListener(event -> {
+            if (event.toString().contains("compacted files")) {
+                throw new StoreException("no room for the new file");
+            }
+        });
+
+        assertThatThrownBy(new Folder(failing, FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES)::round)
+                .hasMessageContaining("no room");
+        assertThatThrownBy(this::plainRows).hasMessageContaining("has-deleted-rows");
     }
 
     private long plainRows() {

@@ -3,6 +3,7 @@ package io.fedcat.workers.fold;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.FileBounds;
@@ -11,6 +12,9 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.error.FencedException;
+import io.fedcat.stores.error.OutOfReachException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.Goal;
 import io.fedcat.workers.Worker;
@@ -91,13 +95,30 @@ public final class Folder extends Worker {
             return false;
         }
         try (Turn turn = taken.get()) {
-            Table table = turn.table();
-            if (!fold(turn, table)) {
-                return false;
+            boolean compacted;
+            try {
+                if (!fold(turn, turn.table())) {
+                    return false;
+                }
+                compacted = compact(turn, turn.table());
+            } catch (StoreException failure) {
+                closeDespite(failure, turn);
+                throw failure;
             }
-            boolean compacted = compact(turn, turn.table());
             closeOrOpen(turn, turn.table());
             return compacted;
+        }
+    }
+
+    /** A file that no round can rewrite must not keep the snapshot open for ever. */
+    private void closeDespite(StoreException failure, Turn turn) {
+        if (failure instanceof OutOfReachException || failure instanceof FencedException) {
+            return;
+        }
+        try {
+            closeOrOpen(turn, turn.table());
+        } catch (StoreException | CatalogException too) {
+            failure.addSuppressed(too);
         }
     }
 
