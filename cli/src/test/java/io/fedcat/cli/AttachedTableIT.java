@@ -506,6 +506,66 @@ class AttachedTableIT extends OnOneNode {
     }
 
     @Test
+    void aRowThatRacesAFollowersCommitShowsInTheHealth() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 9, "Aden");
+        attach("--replace --accept-other-rows").text();
+        ingest(7);
+        move("files").text();
+        try (Stores stores = new Stores()) {
+            OverlapWatch watch = new OverlapWatch(WorkerContext.of(client, stores, TableName.parse(CALLS), "watch"));
+            watch.drain();
+            assertThat(watch.concerns()).isEmpty();
+
+            // The commit of a follower that had compared before the row came.
+            IcebergTables.append(home, theirs, 7, "Tema");
+            replaceWith(Stores.inspect(metadata()).comparingKeys());
+            watch.drain();
+            assertThat(watch.concerns()).singleElement().asString().contains("id=7 of 'history'");
+        }
+    }
+
+    @Test
+    void aFollowerDoesNotReadGroupsThatFailedInEveryRound() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        HttpServer rest = ownersCatalog();
+        try (Stores stores = new Stores()) {
+            run(followOf(rest)).text();
+            ExistingTable existing =
+                    Stores.inspect(metadata()).following(attachedPointer().followed());
+            replaceWith(existing.withSums(new FileSums(
+                    Objects.requireNonNull(existing.pointer().sums()).byGroup(), SumList.EMPTY, null)));
+            Path tema = Path.of(theirs.location(), "data/port=Tema/0.parquet");
+            byte[] sound = flipABit(tema);
+            IcebergTables.append(home, theirs, 4, "Vigo");
+            LakeFollower follower = new LakeFollower(
+                    WorkerContext.of(client, stores, TableName.parse(CALLS), "follower"), "history", Duration.ZERO);
+            assertThatThrownBy(follower::round).hasMessageContaining("to add up");
+
+            // Only a round that read the file could tell that it is sound again.
+            Files.write(tema, sound);
+            IcebergTables.append(home, theirs, 5, "Aden");
+            assertThatThrownBy(follower::round).hasMessageContaining("to add up");
+
+            run(followOf(rest)).text();
+            IcebergTables.append(home, theirs, 6, "Busan");
+            follower.round();
+            assertThat(ids()).isEqualTo("1 2 3 4 5 6");
+        } finally {
+            rest.stop(0);
+        }
+    }
+
+    private static void replaceWith(ExistingTable existing) {
+        var calls = client.cut(TableName.parse(CALLS)).join().table();
+        SourceSpec spec = new ColumnMatcher(existing, calls, Map.of(), List.of()).asSource("history");
+        client.submit(Commit.of(
+                        "test",
+                        AttachSource.replacing(calls.name(), calls.schema().id(), spec)))
+                .join()
+                .orThrow();
+    }
+
+    @Test
     void rowsThatWaitInTheLogToBePublishedAreNotAttached() {
         run("table detach port.calls history --discard").text();
         io.fedcat.model.table.Table ours =
@@ -632,14 +692,7 @@ class AttachedTableIT extends OnOneNode {
         ExistingTable existing = Stores.inspect(metadata());
         FileSums groups =
                 new FileSums(Objects.requireNonNull(existing.pointer().sums()).byGroup(), SumList.EMPTY, null);
-        var calls = client.cut(TableName.parse(CALLS)).join().table();
-        SourceSpec earlier =
-                new ColumnMatcher(existing.withSums(groups), calls, Map.of(), List.of()).asSource("history");
-        client.submit(Commit.of(
-                        "test",
-                        AttachSource.replacing(calls.name(), calls.schema().id(), earlier)))
-                .join()
-                .orThrow();
+        replaceWith(existing.withSums(groups));
         assertAFlippedBitFailsTheQuery();
 
         Path tema = Path.of(theirs.location(), "data/port=Tema/0.parquet");

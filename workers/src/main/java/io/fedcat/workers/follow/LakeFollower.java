@@ -12,16 +12,19 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.attach.RestCatalog;
 import io.fedcat.stores.attach.RestTable;
 import io.fedcat.stores.attach.SumKeeping;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,9 +38,16 @@ import org.jspecify.annotations.Nullable;
 public final class LakeFollower extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(5);
 
+    private static final Duration FIRST_REST = Duration.ofMinutes(1);
+    private static final Duration LONGEST_REST = Duration.ofHours(1);
+
+    /** Sums of groups that did not add up. To try again reads all the files of the snapshot, so the follower first rests. */
+    private record Unproved(Snapshot attached, MissingDataException why, long sinceNanos, Duration rest) {}
+
     private final TableClient catalog;
     private final String source;
     private @Nullable RestCatalog owners;
+    private @Nullable Unproved unproved;
 
     /** The last metadata file that had nothing new, with the snapshot that was attached then. */
     private List<Object> unchanged = List.of();
@@ -85,12 +95,30 @@ public final class LakeFollower extends Worker {
         }
         new SumKeeping(stores, table)
                 .requireRoomToFollow(pointerOf(table.source(source)).orElseThrow());
-        Optional<ExistingTable> later = files.inspectLater(attached, metadata);
+        Optional<ExistingTable> later = inspectLater(files, attached, metadata);
         if (later.isEmpty()) {
             unchanged = List.of(metadata, attached);
             return false;
         }
         return !replace(table, later.get());
+    }
+
+    private Optional<ExistingTable> inspectLater(FileStore files, Snapshot attached, String metadata) {
+        Unproved last = unproved != null && unproved.attached().equals(attached) ? unproved : null;
+        if (last != null && System.nanoTime() - last.sinceNanos() < last.rest().toNanos()) {
+            throw last.why();
+        }
+        try {
+            return files.inspectLater(attached, metadata);
+        } catch (MissingDataException e) {
+            FileSums sums =
+                    ManifestListPointer.parse(attached.metadata()).orElseThrow().sums();
+            if (sums != null && !sums.hasList() && !sums.isEmpty()) {
+                Duration rest = last == null ? FIRST_REST : last.rest().multipliedBy(2);
+                unproved = new Unproved(attached, e, System.nanoTime(), Collections.min(List.of(rest, LONGEST_REST)));
+            }
+            throw e;
+        }
     }
 
     /** Returns false if the table's definition has changed meanwhile. */

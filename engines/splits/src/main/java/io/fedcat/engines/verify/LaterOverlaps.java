@@ -3,11 +3,14 @@ package io.fedcat.engines.verify;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,8 +20,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Compares the keys of a table's own rows with its attached history, as {@link Overlaps} does, but all of them and a part at a time. It does not read
- * a split again that had none of the history's. Whoever replaces a snapshot compares its new files. One thread may use it.
+ * Compares the keys of a table's own rows with its attached history, as {@link Overlaps} does, but all of them and a part at a time. It reads a split
+ * that had none of the history's once more, when the history has next changed: whoever replaced a snapshot may have compared its new files before
+ * that split came. Whoever replaces a later one has seen the split's rows, since the commit names its cut's schema. One thread may use it.
  */
 public final class LaterOverlaps {
     /** So that a part is done long before its cut may be collected. */
@@ -30,6 +34,9 @@ public final class LaterOverlaps {
      */
     public record Result(Optional<String> row, boolean hasMore) {}
 
+    /** The splits that were compared once, with the history of that time. */
+    private final Map<Object, List<FileBounds>> cleanBeside = new HashMap<>();
+
     private final Set<Object> clean = new HashSet<>();
 
     public Result compareNextPart(Stores stores, Table table) {
@@ -38,7 +45,10 @@ public final class LaterOverlaps {
                 .forEach(history -> SharedKeys.ownSplitsBeside(stores, table, history)
                         .forEach(split -> own.put(nameOf(split), split)));
         clean.retainAll(own.keySet());
-        own.keySet().removeAll(clean);
+        cleanBeside.keySet().retainAll(own.keySet());
+        List<FileBounds> attached =
+                AttachedRows.comparedIn(table).stream().map(Source::files).toList();
+        own.keySet().removeIf(name -> clean.contains(name) || attached.equals(cleanBeside.get(name)));
         TableScan scan = TableScan.of(table).select(Overlaps.comparedColumns(table));
         AttachedRows history = new AttachedRows(stores, table, scan.columns());
         List<Split> part = new ArrayList<>();
@@ -55,7 +65,14 @@ public final class LaterOverlaps {
         }
         Optional<String> row = history.takeFound();
         if (row.isEmpty()) {
-            part.forEach(split -> clean.add(nameOf(split)));
+            for (Split split : part) {
+                Object name = nameOf(split);
+                if (cleanBeside.remove(name) == null) {
+                    cleanBeside.put(name, attached);
+                } else {
+                    clean.add(name);
+                }
+            }
         }
         return new Result(row, row.isEmpty() && part.size() < own.size());
     }
