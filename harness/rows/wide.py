@@ -8,7 +8,7 @@ import random
 import time
 from typing import Any
 
-from system import http
+from system import NO_FAULT, http
 from values import SPAN, pad, written
 
 KEYED = "r.keyed"
@@ -59,7 +59,7 @@ class Clients:
         for t in FOLLOWED:
             if why := s.changes(t, last=True):
                 s.h.add("stuck", what=f"the last changes of {t}", why=why)
-        if (reply := s.r.admin.cli("verify", KEYED))["exit"] != 0:
+        if (reply := s.r.admin.cli("verify", KEYED))["exit"] not in NO_FAULT:
             s.h.add("violation", what="verify", why=reply["out"] + reply["err"])
 
     # ---- more ways into the plain tables. Each batch must show wholly or not at all, as one for the row store must.

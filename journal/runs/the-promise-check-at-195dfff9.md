@@ -20,7 +20,7 @@ Seeds 3, 4 and 6 ran side by side as `harness/rows/everything SEED 120`, with fi
 | 2201 | C, secured, `missed_change,kill_leader,links`, 60 s | 45, of which 2 `missed_change` | 61,555 calls | not planted | passed |
 
 **Seed 6.** At 137 s the harness killed PostgreSQL and never started it again. `Process.stop` sends SIGCONT after SIGKILL. The server ended just after
-`Postgres.send` had found it alive, so reading its children from `/proc` raised `FileNotFoundError`. That race is not fixed.
+`Postgres.send` had found it alive, so reading its children from `/proc` raised `FileNotFoundError`. That race was fixed on 2027-01-10.
 The 19 violations are 11 of `does not recover` and 8 of `an error that no fault explains`. Those that were read fit the missing server. Two reads through a pin
 got `below_horizon`, after the time at which the harness releases all pins. The keyed table, which failed here at e5eb667c, resumed in all five lulls, within 36 s.
 

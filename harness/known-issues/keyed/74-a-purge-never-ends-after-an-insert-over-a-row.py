@@ -18,7 +18,10 @@ def case(rig):
     rig.kafka().send("orders", envelope("u" if CONTROL else "c", 25, 1, "b"))
     table.publish()
     table.move()
-    return "that the purge succeeds:", True, rig.tell("purge", table.name, "--wait")
+    purge = rig.run("purge", table.name, "--wait", check=False)
+    print(purge.stdout + purge.stderr)
+    # With 8 it is complete, and names what it cannot reach, such as the topic's records.
+    return "that the purge completes:", True, purge.returncode in (0, 8)
 
 
 main(case)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A row of a keyed table with order_by is deleted, and `fedcat purge --wait` succeeds.
+"""A row of a keyed table with order_by is deleted, and `fedcat purge --wait` completes.
 The row's value in the order column is still in a file of graves. The purge says so, but offers no way to erase it.
 Breaks P98. Cause: a grave holds its row's order.
 """
@@ -7,7 +7,7 @@ Breaks P98. Cause: a grave holds its row's order.
 import glob
 import os
 
-from rig import CONTROL, WORK, T, catalog, create, fedcat, run, sql, verdict
+from rig import CONTROL, WORK, T, catalog, create, fedcat, need, run, sql, verdict
 
 
 def case():
@@ -16,7 +16,8 @@ def case():
     create("id:long seen:long", "files", upsert={} if CONTROL else {"order_by": ["seen"]})
     sql(f"INSERT INTO {T} VALUES (1, 1), (2, {value}), (3, {9 * value})")
     sql(f"DELETE FROM {T} WHERE id = 2")
-    fedcat("purge", T, "--wait")
+    purge = fedcat("purge", T, "--wait", must=False)
+    need(purge.returncode in (0, 8), purge.stderr)
     paths = filter(os.path.isfile, glob.glob(WORK + "/stores/**/*", recursive=True))
     left = [os.path.basename(path) for path in paths if value.to_bytes(8, "big") in open(path, "rb").read()]
     return verdict(not left, "no file with the value", left)
