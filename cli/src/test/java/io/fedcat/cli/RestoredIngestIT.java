@@ -30,15 +30,7 @@ class RestoredIngestIT {
         try (LocalCluster cluster =
                 LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
             catalogUrl = cluster.catalogUrl();
-            Path definition = Files.writeString(dir.resolve("table.yaml"), """
-                    table: t.events
-                    columns: [{name: id, type: long, key: true}]
-                    sources:
-                      - {name: log, kind: log, lanes: 1, location: log}
-                      - {name: rows, kind: rows, lanes: 1, location: rows}
-                    """);
-            run("table create -f", definition, "--store-dir", dir.resolve("stores"))
-                    .text();
+            createWithARowStore();
             run("backup create --pin 1h", backup).text();
             run("ingest t.events", csv(0, "bad")).assertFailed(ExitCode.PARTLY_DONE, "in row 50001");
             run("ingest t.events --source rows", csv(100_000, "bad"))
@@ -90,15 +82,7 @@ class RestoredIngestIT {
         try (LocalCluster cluster =
                 LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
             catalogUrl = cluster.catalogUrl();
-            Path definition = Files.writeString(dir.resolve("table.yaml"), """
-                    table: t.events
-                    columns: [{name: id, type: long, key: true}]
-                    sources:
-                      - {name: log, kind: log, lanes: 1, location: log}
-                      - {name: rows, kind: rows, lanes: 1, location: rows}
-                    """);
-            run("table create -f", definition, "--store-dir", dir.resolve("stores"))
-                    .text();
+            createWithARowStore();
             run("ingest t.events --id early", early).text();
             run("backup create --pin 1h", backup).text();
             run("ingest t.events --id late", late).text();
@@ -210,6 +194,17 @@ class RestoredIngestIT {
                     .text();
             assertEachRowOnce();
         }
+    }
+
+    private void createWithARowStore() throws IOException {
+        Path definition = Files.writeString(dir.resolve("table.yaml"), """
+                table: t.events
+                columns: [{name: id, type: long, key: true}]
+                sources:
+                  - {name: log, kind: log, lanes: 1, location: log}
+                  - {name: rows, kind: rows, lanes: 1, location: rows}
+                """);
+        run("table create -f", definition, "--store-dir", dir.resolve("stores")).text();
     }
 
     private void createOverALog() throws IOException {
