@@ -665,7 +665,7 @@ class AttachedTableIT extends OnOneNode {
         assertThat(listsOfSums()).hasSize(3).contains(newest, beingSaved).doesNotContain(neverSaved);
         run("table detach port.calls files").assertFailed(ExitCode.REFUSED, "checksums");
 
-        Path store = newest.getParent().getParent().getParent().getParent();
+        Path store = newest.resolve("../../../..").normalize();
         Path copy = store.resolveSibling("copy");
         try (Stream<Path> all = Files.walk(store)) {
             for (Path each : all.filter(path -> !path.equals(newest)).toList()) {
