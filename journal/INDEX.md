@@ -60,6 +60,8 @@
 | [Why a million writers stalled](decisions/a-million-writers.md) | 2027-01-08 | in use |  |
 | [A slow leader hands over](decisions/a-slow-leader-hands-over.md) | 2027-01-09 | in use |  |
 | [Origins name their author, and a name belongs to one log](decisions/authors-and-names.md) | 2027-01-09 | decided |  |
+| [A field serves one column](decisions/a-field-serves-one-column.md) | 2027-01-10 | in use |  |
+| [An inherited table's past is unknown](decisions/inherited-tables.md) | 2027-01-10 | in use |  |
 
 ## Decisions: changing rows
 
@@ -73,6 +75,9 @@
 | [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
 | [A delete names its row by its values](decisions/a-delete-names-its-row.md) | 2027-01-09 | in use |  |
 | [One function decides which change of a key wins](decisions/which-change-of-a-key-wins.md) | 2027-01-09 | in use |  |
+| [A default must be proved](decisions/a-default-must-be-proved.md) | 2027-01-10 | in use |  |
+| [A doubt stops its lane](decisions/a-doubt-stops-its-lane.md) | 2027-01-10 | in use |  |
+| [Keying needs a whole log](decisions/keying-needs-a-whole-log.md) | 2027-01-10 | in use |  |
 
 ## Decisions: queries
 
@@ -100,6 +105,8 @@
 | [Statements through the SQL server](decisions/statements-through-the-sql-server.md) | 2027-01-08 | decided |  |
 | [Warm queries](decisions/warm-queries.md) | 2027-01-08 | decided |  |
 | [What readers may believe](decisions/what-readers-may-believe.md) | 2027-01-09 | in use |  |
+| [Our own JDBC driver](decisions/our-own-jdbc-driver.md) | 2027-01-10 | in use |  |
+| [The front does not refuse a Spark that caches](decisions/a-spark-that-caches.md) | 2027-01-10 | rejected |  |
 
 ## Decisions: recovery
 
@@ -118,6 +125,7 @@
 | [Hostile readers](decisions/hostile-readers.md) | 2027-01-05 | decided |  |
 | [Sharing an event loop between principals](decisions/sharing-an-event-loop.md) | 2027-01-05 | decided |  |
 | [Whose is a request id?](decisions/whose-request-id.md) | 2027-01-09 | decided |  |
+| [Confined runners](decisions/confined-runners.md) | 2027-01-10 | in use | suspects/20 |
 
 ## Decisions: stores
 
@@ -140,6 +148,10 @@
 | [Workers sign their cached files](decisions/vouchers.md) | 2027-01-08 | in use |  |
 | [Corrections are signed, and the row store says which were saved](decisions/signed-corrections.md) | 2027-01-09 | in use |  |
 | [Queries check vouchers too](decisions/queries-check-vouchers.md) | 2027-01-09 | in use |  |
+| [A checksum for each attached file](decisions/a-checksum-for-each-attached-file.md) | 2027-01-10 | in use |  |
+| [Closing a snapshot to plain readers](decisions/closing-a-snapshot-to-plain-readers.md) | 2027-01-10 | in use |  |
+| [New fields are added, kept or reported](decisions/new-fields.md) | 2027-01-10 | in use |  |
+| [Out of reach is not lost](decisions/out-of-reach-is-not-lost.md) | 2027-01-10 | in use |  |
 
 ## Decisions: testing
 
@@ -157,6 +169,8 @@
 | [The differential test](decisions/the-differential-test.md) | 2027-01-05 | decided |  |
 | [Torture compares edited and keyed tables with a dictionary](decisions/torturing-edits.md) | 2027-01-08 | in use |  |
 | [A test for each open bug](decisions/a-test-for-each-open-bug.md) | 2027-01-09 | in use |  |
+| [A new layout, applied by a program](decisions/a-layout-by-program.md) | 2027-01-10 | decided |  |
+| [Benchmarks of what exists](decisions/benchmarks-of-what-exists.md) | 2027-01-10 | decided |  |
 
 ## Decisions: workers
 
@@ -183,6 +197,8 @@
 | [Comparing a mover's copies with their sources](decisions/comparing-copies.md) | 2027-01-09 | decided |  |
 | [Every edit leaves evidence in its file store](decisions/edits-leave-evidence.md) | 2027-01-09 | in use |  |
 | [Knowing an input again](decisions/knowing-an-input-again.md) | 2027-01-09 | in use |  |
+| [A named ingest keeps its note](decisions/finished-ingests.md) | 2027-01-10 | in use |  |
+| [Done and healthy are true](decisions/true-exit-codes.md) | 2027-01-10 | in use |  |
 
 ## Runs: catalog
 
@@ -211,6 +227,12 @@
 | [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
 | [Where a restart's time goes](runs/where-a-restart-goes.md) | 2027-01-08 | open |  |
 | [Why a lost leader stops a saturated catalog](runs/why-a-lost-leader-stops-a-saturated-catalog.md) | 2027-01-08 | open |  |
+
+## Runs: changing rows
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [Trying to break keyed tables](runs/trying-to-break-keyed-tables.md) | 2027-01-10 | past |  |
 
 ## Runs: checks
 
@@ -245,6 +267,7 @@
 | [What the fixes cost at aa6b2413](runs/what-the-fixes-cost-at-aa6b2413.md) | 2027-01-09 | past |  |
 | [What the fixes cost at b7f3da4d](runs/what-the-fixes-cost-at-b7f3da4d.md) | 2027-01-09 | past |  |
 | [What the fixes cost at c75de4a7](runs/what-the-fixes-cost-at-c75de4a7.md) | 2027-01-09 | past |  |
+| [Trying to break the JDBC driver](runs/trying-to-break-the-jdbc-driver.md) | 2027-01-10 | done |  |
 
 ## Runs: stores
 
@@ -252,6 +275,7 @@
 |---|---|---|---|
 | [What a cut buys, against UNION ALL](runs/what-a-cut-buys.md) | 2027-01-08 | past |  |
 | [Following the shorter manual as a new user](runs/following-the-shorter-manual.md) | 2027-01-09 | past |  |
+| [Breaking the registry client and new fields](runs/breaking-the-registry-client-and-new-fields.md) | 2027-01-10 | open | outside/66, outside/67, outside/68, outside/69 |
 
 ## Runs: testing
 
@@ -290,6 +314,9 @@
 | [The tests of keyed tables, against 30b91500](runs/keyed-tests-against-30b91500.md) | 2027-01-09 | past |  |
 | [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
+| [Many tables and a history at 9929a886](runs/many-tables-and-a-history-at-9929a886.md) | 2027-01-10 | open |  |
+| [Out of reach, under test](runs/out-of-reach-under-test.md) | 2027-01-10 | past |  |
+| [The lake's checks and the names of ingests, tried](runs/the-lake-and-ingest-names-tried.md) | 2027-01-10 | past |  |
 
 ## Runs: workers
 
@@ -299,6 +326,7 @@
 | [A day of hand-offs, without the pauses](runs/a-sped-up-day.md) | 2027-01-08 | measured |  |
 | [Bursts, wide records, hot partitions and three pools](runs/bursts-hot-partitions-and-three-pools.md) | 2027-01-08 | open |  |
 | [What the workers could do before records were decoded once](runs/workers-before-segments.md) | 2027-01-08 | past |  |
+| [Trials of `--once`, rows beside a lake, and confined runners](runs/once-lakes-and-confined-runners.md) | 2027-01-10 | past |  |
 
 ## Bugs: catalog
 
@@ -379,7 +407,7 @@
 | [A busy namespace costs another its long pin](bugs/catalog/a-busy-namespace-costs-another-its-long-pin.md) | 2027-01-09 | open | suspects/22, K50 |
 | [A client's own writes cost it its claim](bugs/catalog/a-clients-own-writes-cost-it-its-claim.md) | 2027-01-09 | fixed | K31, suspects/61 |
 | [A dropped table's stores were forgotten](bugs/catalog/a-dropped-tables-stores-were-forgotten.md) | 2027-01-09 | fixed | suspects/24, K41 |
-| [A flipped bit in memory was served](bugs/catalog/a-flipped-bit-in-memory-was-served.md) | 2027-01-09 | open | suspects/30, suspects/25, K22 |
+| [A flipped bit in memory was served](bugs/catalog/a-flipped-bit-in-memory-was-served.md) | 2027-01-09 | fixed | suspects/30, suspects/25, K22 |
 | [A leader with a slow processor kept the lead](bugs/catalog/a-leader-with-a-slow-processor-kept-the-lead.md) | 2027-01-09 | fixed | K37 |
 | [A leader's regular pauses bring elections](bugs/catalog/a-leaders-regular-pauses-bring-elections.md) | 2027-01-09 | fixed | K30, nodes/60 |
 | [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
@@ -400,10 +428,11 @@
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
 | [Handshakes bury a starved node's clients](bugs/catalog/handshakes-bury-a-starved-nodes-clients.md) | 2027-01-09 | open | suspects/32 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
-| [Lossy links brought two elections](bugs/catalog/lossy-links-brought-two-elections.md) | 2027-01-09 | open |  |
+| [Lossy links brought two elections](bugs/catalog/lossy-links-brought-two-elections.md) | 2027-01-09 | fixed |  |
 | [Nodes of an Ed25519 authority refuse each other](bugs/catalog/nodes-of-an-ed25519-authority-refuse-each-other.md) | 2027-01-09 | fixed | suspects/87 |
 | [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
 | [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | fixed | leads/66 |
+| [An earlier client could not parse the health](bugs/catalog/an-earlier-client-could-not-parse-the-health.md) | 2027-01-10 | fixed |  |
 
 ## Bugs: queries
 
@@ -465,7 +494,7 @@
 | [A tenant's metadata file ended the pool and the front](bugs/queries/a-tenants-metadata-file-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N145 |
 | [DuckDB rewrote two rare filters wrongly](bugs/queries/duckdb-rewrote-two-rare-filters-wrongly.md) | 2027-01-07 | fixed | N147 |
 | [DuckDB's threads had no class loader](bugs/queries/duckdbs-threads-had-no-class-loader.md) | 2027-01-07 | fixed | N213 |
-| [Flink orders strings in two ways](bugs/queries/flink-orders-strings-in-two-ways.md) | 2027-01-07 | open | N194, engines/17 |
+| [Flink orders strings in two ways](bugs/queries/flink-orders-strings-in-two-ways.md) | 2027-01-07 | a limit | N194, engines/17 |
 | [JDBC bound the next day](bugs/queries/jdbc-bound-the-next-day.md) | 2027-01-07 | fixed | N200 |
 | [JDBC read a nested date as a number](bugs/queries/jdbc-read-a-nested-date-as-a-number.md) | 2027-01-07 | fixed | N141 |
 | [JDBC rounded a decimal half as a double](bugs/queries/jdbc-rounded-a-decimal-half-as-a-double.md) | 2027-01-07 | fixed | N140 |
@@ -504,7 +533,7 @@
 | [A query of a store with a password needs a pin](bugs/queries/a-query-of-a-store-with-a-password-needs-a-pin.md) | 2027-01-09 | fixed | statements/62 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
-| [A query waits for minutes while PostgreSQL is down](bugs/queries/a-query-waits-for-minutes-while-postgres-is-down.md) | 2027-01-09 | open |  |
+| [A query waits for minutes while PostgreSQL is down](bugs/queries/a-query-waits-for-minutes-while-postgres-is-down.md) | 2027-01-09 | fixed |  |
 | [A rename failed an UPDATE of another column](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | fixed | rows/47 |
 | [A runner lacked the variable of a password](bugs/queries/a-runner-lacked-the-variable-of-a-password.md) | 2027-01-09 | fixed |  |
 | [A runner refuses a list that it read before](bugs/queries/a-runner-refuses-a-list-that-it-read-before.md) | 2027-01-09 | fixed | statements/90 |
@@ -519,7 +548,7 @@
 | [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | fixed | rows/41 |
 | [A whole row included its origin](bugs/queries/a-whole-row-included-its-origin.md) | 2027-01-09 | fixed | statements/02 |
 | [ADBC could not run a prepared statement with security](bugs/queries/adbc-could-not-run-a-prepared-statement-with-security.md) | 2027-01-09 | fixed | statements/97 |
-| [ADBC runs the text that it prepared before](bugs/queries/adbc-runs-the-text-that-it-prepared-before.md) | 2027-01-09 | open | statements/68 |
+| [ADBC runs the text that it prepared before](bugs/queries/adbc-runs-the-text-that-it-prepared-before.md) | 2027-01-09 | a limit | statements/68 |
 | [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | fixed | statements/11 |
 | [ADBC's bulk ingest swapped columns](bugs/queries/adbcs-bulk-ingest-swaps-columns.md) | 2027-01-09 | fixed | statements/69 |
 | [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
@@ -529,12 +558,12 @@
 | [An explicit cast in a macro is refused](bugs/queries/an-explicit-cast-in-a-macro-is-refused.md) | 2027-01-09 | fixed | statements/61 |
 | [Changes of schema starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | fixed | outside/07, rows/43 |
 | [Flink cut an attached inner time](bugs/queries/flink-cut-an-attached-inner-time.md) | 2027-01-09 | fixed | engines/51 |
-| [Flink found another row for a time](bugs/queries/flink-found-another-row-for-a-time.md) | 2027-01-09 | open | engines/52 |
-| [JDBC binds a date as a number](bugs/queries/a-bound-date-became-a-number-or-a-time.md) | 2027-01-09 | open | statements/51 |
+| [Flink found another row for a time](bugs/queries/flink-found-another-row-for-a-time.md) | 2027-01-09 | fixed | engines/52 |
+| [JDBC binds a date as a number](bugs/queries/a-bound-date-became-a-number-or-a-time.md) | 2027-01-09 | fixed | statements/51 |
 | [JDBC bound the day after a skipped midnight](bugs/queries/jdbc-bound-the-day-after-a-skipped-midnight.md) | 2027-01-09 | fixed | statements/08 |
-| [JDBC repeats the last batch for an empty one](bugs/queries/jdbc-repeats-a-batch-for-an-empty-one.md) | 2027-01-09 | open | statements/07 |
-| [JDBC runs a batch without parameters once](bugs/queries/jdbc-runs-a-batch-without-parameters-once.md) | 2027-01-09 | open | statements/16 |
-| [JDBC saves an update that is run as a query, and reports an error](bugs/queries/jdbc-saves-an-update-that-is-run-as-a-query.md) | 2027-01-09 | open | statements/57 |
+| [JDBC repeats the last batch for an empty one](bugs/queries/jdbc-repeats-a-batch-for-an-empty-one.md) | 2027-01-09 | fixed | statements/07 |
+| [JDBC runs a batch without parameters once](bugs/queries/jdbc-runs-a-batch-without-parameters-once.md) | 2027-01-09 | fixed | statements/16 |
+| [JDBC saves an update that is run as a query, and reports an error](bugs/queries/jdbc-saves-an-update-that-is-run-as-a-query.md) | 2027-01-09 | fixed | statements/57 |
 | [JSON text lost its escapes in an implicit cast](bugs/queries/json-text-lost-its-escapes-in-an-implicit-cast.md) | 2027-01-09 | fixed |  |
 | [Long lists in many lanes ended the front](bugs/queries/long-lists-in-many-lanes-ended-the-front.md) | 2027-01-09 | fixed | rows/48 |
 | [One hung table stopped the front for all](bugs/queries/one-hung-table-stopped-the-front-for-all.md) | 2027-01-09 | fixed | rows/12 |
@@ -569,6 +598,9 @@
 | [`verify` failed sound tables](bugs/queries/verify-failed-sound-tables.md) | 2027-01-09 | fixed | rows/18, outside/14, rows/11 |
 | [`verify` forgot a detached row store's loss](bugs/queries/verify-forgot-a-detached-row-stores-loss.md) | 2027-01-09 | fixed | core/71 |
 | [`verify` passed a table that had lost rows](bugs/queries/verify-passed-lost-rows.md) | 2027-01-09 | fixed | rows/14, leads/06, K21 |
+| [A JDBC batch that lost its server counted nothing](bugs/queries/a-jdbc-batch-that-lost-its-server-counted-nothing.md) | 2027-01-10 | fixed |  |
+| [JDBC ignored a time limit or a cancellation](bugs/queries/jdbc-ignored-a-time-limit-or-a-cancellation.md) | 2027-01-10 | fixed |  |
+| [JDBC misreported nested values and types](bugs/queries/jdbc-misreported-nested-values-and-types.md) | 2027-01-10 | fixed |  |
 
 ## Bugs: recovery
 
@@ -673,7 +705,7 @@
 | [A discard left a lost table's files at a former location](bugs/recovery/a-discard-left-a-lost-tables-files-at-a-former-location.md) | 2027-01-09 | fixed | operator/06 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A discard refused the export's number](bugs/recovery/a-discard-refused-the-exports-number.md) | 2027-01-09 | fixed |  |
-| [A discard while a log is detached is forgotten once it returns](bugs/recovery/a-discard-while-a-log-is-detached-is-forgotten.md) | 2027-01-09 | open | leads/97, leads/45 |
+| [A discard while a log is detached is forgotten once it returns](bugs/recovery/a-discard-while-a-log-is-detached-is-forgotten.md) | 2027-01-09 | fixed | leads/97, leads/45 |
 | [A discarded copy hid a later loss](bugs/recovery/a-discarded-copy-hid-a-later-loss.md) | 2027-01-09 | fixed |  |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
 | [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | fixed | leads/68 |
@@ -687,8 +719,8 @@
 | [A later table's bad record was listed twice](bugs/recovery/a-later-tables-bad-record-was-listed-twice.md) | 2027-01-09 | fixed |  |
 | [A log was kept anew after its discard](bugs/recovery/a-log-was-kept-anew-after-its-discard.md) | 2027-01-09 | fixed | operator/05 |
 | [A lost column's values went to a column that is named like its field](bugs/recovery/a-lost-field-filled-a-column-of-its-name.md) | 2027-01-09 | fixed |  |
-| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | open | leads/40, leads/46 |
-| [A lost load hides an earlier release's discard](bugs/recovery/a-lost-load-hides-an-earlier-releases-discard.md) | 2027-01-09 | open | recovery/59 |
+| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | fixed | leads/40, leads/46 |
+| [A lost load hides an earlier release's discard](bugs/recovery/a-lost-load-hides-an-earlier-releases-discard.md) | 2027-01-09 | fixed | recovery/59 |
 | [A lost table's attached store is in no export](bugs/recovery/a-lost-tables-attached-store-is-in-no-export.md) | 2027-01-09 | fixed | recovery/88 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
 | [A purge does not name a salvaged row's record](bugs/recovery/a-purge-does-not-name-a-salvaged-rows-record.md) | 2027-01-09 | fixed | outside/97 |
@@ -739,7 +771,7 @@
 | [An old backup lacked both copies of a dead file](bugs/recovery/an-old-backup-lacked-both-copies-of-a-dead-file.md) | 2027-01-09 | fixed |  |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
 | [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
-| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | open | recovery/25, recovery/33, recovery/34, operator/33, recovery/57 |
+| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33, recovery/34, operator/33, recovery/57 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
 | [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
@@ -812,14 +844,15 @@
 | [A principal used up another's request id](bugs/security/a-principal-used-up-anothers-request-id.md) | 2027-01-09 | fixed | suspects/55, suspects/18, K27 |
 | [A principal's large writes slowed the others](bugs/security/a-principals-large-writes-slowed-the-others.md) | 2027-01-09 | fixed | suspects/60 |
 | [A purge left a SQL server's copy](bugs/security/a-purge-left-a-sql-servers-copy.md) | 2027-01-09 | fixed | rows/20, K47 |
-| [A runner had all the server's secrets](bugs/security/a-runner-had-all-the-servers-secrets.md) | 2027-01-09 | open | suspects/20, K28 |
+| [A runner had all the server's secrets](bugs/security/a-runner-had-all-the-servers-secrets.md) | 2027-01-09 | fixed | suspects/20, K28 |
 | [A statement stored rows from a forged cache](bugs/security/a-statement-stored-rows-from-a-forged-cache.md) | 2027-01-09 | fixed | core/04, K24 |
 | [A tenant used the pool's credential for a lake](bugs/security/a-tenant-used-the-pools-credential-for-a-lake.md) | 2027-01-09 | fixed | core/07 |
-| [A tenant's pipe blocks a thread](bugs/security/a-tenants-pipe-blocks-a-thread.md) | 2027-01-09 | open | suspects/26, K25 |
+| [A tenant's pipe blocks a thread](bugs/security/a-tenants-pipe-blocks-a-thread.md) | 2027-01-09 | fixed | suspects/26, K25 |
 | [A writer of the cache forged a query's answer](bugs/security/a-writer-of-the-cache-forged-a-querys-answer.md) | 2027-01-09 | fixed | core/70 |
-| [A writer of the cache forges a stock engine's answer](bugs/security/a-writer-of-the-cache-forges-a-stock-engines-answer.md) | 2027-01-09 | open | engines/74, K24 |
+| [A writer of the cache forges a stock engine's answer](bugs/security/a-writer-of-the-cache-forges-a-stock-engines-answer.md) | 2027-01-09 | a limit | engines/74, K24 |
 | [An id was used up before its pin existed](bugs/security/an-id-was-used-up-before-its-pin-existed.md) | 2027-01-09 | fixed |  |
 | [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | fixed | K26 |
+| [A secured cluster refused its own directories](bugs/security/a-secured-cluster-refused-its-own-directories.md) | 2027-01-10 | fixed |  |
 
 ## Bugs: stores
 
@@ -875,14 +908,14 @@
 | [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
 | [An append to a replaced segment was doubled](bugs/stores/an-append-to-a-replaced-segment-was-doubled.md) | 2027-01-08 | fixed |  |
-| [A damaged file that its owner has removed fails its group for good](bugs/stores/a-removed-damaged-file-fails-its-group.md) | 2027-01-09 | open | outside/96 |
+| [A damaged file that its owner has removed fails its group for good](bugs/stores/a-removed-damaged-file-fails-its-group.md) | 2027-01-09 | fixed | outside/96 |
 | [A deep Avro record stopped all lanes](bugs/stores/a-deep-avro-record-stopped-all-lanes.md) | 2027-01-09 | fixed | outside/59 |
-| [A default that stood for a null was stored](bugs/stores/a-default-that-stood-for-a-null-was-stored.md) | 2027-01-09 | open | keyed/83, keyed/84 |
+| [A default that stood for a null was stored](bugs/stores/a-default-that-stood-for-a-null-was-stored.md) | 2027-01-09 | fixed | keyed/83, keyed/84 |
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
 | [A field that was added through the API broke its struct](bugs/stores/a-field-added-through-the-api-broke-its-struct.md) | 2027-01-09 | fixed | outside/71 |
 | [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | fixed | K15, outside/19, outside/33 |
-| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70 |
-| [A follower takes a damaged file for sound after an expiry](bugs/stores/a-follower-takes-damage-for-sound-after-an-expiry.md) | 2027-01-09 | open | outside/98 |
+| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | fixed | K16, outside/70 |
+| [A follower takes a damaged file for sound after an expiry](bugs/stores/a-follower-takes-damage-for-sound-after-an-expiry.md) | 2027-01-09 | fixed | outside/98 |
 | [A huge name of a field filled a shared heap](bugs/stores/a-huge-field-name-filled-a-shared-heap.md) | 2027-01-09 | fixed |  |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
 | [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
@@ -932,6 +965,16 @@
 | [Timestamps from the future stopped a lane](bugs/stores/timestamps-from-the-future-stopped-a-lane.md) | 2027-01-09 | fixed | again/01 |
 | [Two million graves did not fit a heap of the advised size](bugs/stores/graves-outgrew-the-heap.md) | 2027-01-09 | fixed | keyed/27 |
 | [With the guide's settings, a null read as its column's default](bugs/stores/a-null-read-as-the-columns-default.md) | 2027-01-09 | fixed | keyed/06 |
+| [A compatible change gave nulls or other bytes](bugs/stores/a-compatible-change-gave-nulls-or-other-bytes.md) | 2027-01-10 | fixed |  |
+| [A failed read was taken for a loss](bugs/stores/a-failed-read-was-taken-for-a-loss.md) | 2027-01-10 | fixed |  |
+| [A follower read groups that had failed in every round](bugs/stores/a-follower-reread-groups-that-failed.md) | 2027-01-10 | fixed |  |
+| [A relocation left the checksums of attached files behind](bugs/stores/a-relocation-left-the-checksums-behind.md) | 2027-01-10 | fixed |  |
+| [A row that raced a follower was not reported](bugs/stores/a-row-that-raced-a-follower-was-not-reported.md) | 2027-01-10 | fixed |  |
+| [Five checks took silence for an answer](bugs/stores/five-checks-took-silence-for-an-answer.md) | 2027-01-10 | fixed |  |
+| [Plain Iceberg showed deleted rows](bugs/stores/plain-iceberg-showed-deleted-rows.md) | 2027-01-10 | fixed | adoption/02 |
+| [Refused versions made a renamed field null](bugs/stores/refused-versions-made-a-renamed-field-null.md) | 2027-01-10 | fixed |  |
+| [The registry was not asked as its clients ask](bugs/stores/the-registry-was-not-asked-as-its-clients-ask.md) | 2027-01-10 | fixed |  |
+| [The rest kept an excluded field in a list](bugs/stores/the-rest-kept-an-excluded-field-in-a-list.md) | 2027-01-10 | fixed |  |
 
 ## Bugs: workers
 
@@ -1013,10 +1056,10 @@
 | [A corrected row of a failed ingest was doubled](bugs/workers/a-corrected-row-of-a-failed-ingest-was-doubled.md) | 2027-01-09 | fixed | inputs/33 |
 | [A damaged record stops every lane of a keyed table](bugs/workers/a-damaged-record-stopped-every-lane-of-a-keyed-table.md) | 2027-01-09 | fixed | keyed/64 |
 | [A deferrable key's row was lost to the rule for defaults](bugs/workers/a-deferred-keys-row-was-taken-for-a-default.md) | 2027-01-09 | fixed | clients/01 |
-| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | open | keyed/24, keyed/80, K7 |
+| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | fixed | keyed/24, keyed/80, K7 |
 | [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
 | [A delete was taken for a deferred key's, and a deferred key's for an ordinary one](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | fixed | keyed/34 |
-| [A failed ingest's row is unknown once its values are gone](bugs/workers/a-failed-ingests-row-is-unknown-once-its-values-are-gone.md) | 2027-01-09 | open | inputs/55 |
+| [A failed ingest's row is unknown once its values are gone](bugs/workers/a-failed-ingests-row-is-unknown-once-its-values-are-gone.md) | 2027-01-09 | fixed | inputs/55 |
 | [A failing file store stops a keyed publish](bugs/workers/a-failing-file-store-stops-a-keyed-publish.md) | 2027-01-09 | open | suspects/63 |
 | [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21, inputs/32 |
 | [A keyed table was thought to wait for ever in a pool without room](bugs/workers/a-keyed-table-was-thought-to-wait-in-a-small-pool.md) | 2027-01-09 | fixed | K35 |
@@ -1053,7 +1096,7 @@
 | [A renamed file from an archive is doubled](bugs/workers/a-renamed-file-from-an-archive-is-doubled.md) | 2027-01-09 | fixed | inputs/60 |
 | [A reordered ingest doubled its rows](bugs/workers/a-reordered-ingest-doubled-its-rows.md) | 2027-01-09 | fixed | inputs/75, inputs/45, K18 |
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
-| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | open | keyed/70, keyed/45 |
+| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | fixed | keyed/70, keyed/45 |
 | [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
 | [A replay while a table was plain revived rows](bugs/workers/a-replay-into-a-plain-table-revived-rows.md) | 2027-01-09 | fixed | catalog/02, keyed/43 |
@@ -1080,16 +1123,16 @@
 | [A table from before the upgrade could not be keyed again](bugs/workers/a-table-from-before-the-upgrade-could-not-be-keyed-again.md) | 2027-01-09 | fixed | core/31 |
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
-| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | open | keyed/71, keyed/48 |
+| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | fixed | keyed/71, keyed/48 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
 | [A truncation left other lanes' rows of its own order](bugs/workers/a-truncation-left-rows-of-its-own-order.md) | 2027-01-09 | fixed |  |
 | [An earlier client overlooks a failed ingest](bugs/workers/an-earlier-client-overlooks-a-failed-ingest.md) | 2027-01-09 | fixed | inputs/62 |
-| [An earlier client's refused load is not told to upgrade](bugs/workers/an-earlier-clients-load-is-not-told-to-upgrade.md) | 2027-01-09 | open | leads/41 |
+| [An earlier client's refused load is not told to upgrade](bugs/workers/an-earlier-clients-load-is-not-told-to-upgrade.md) | 2027-01-09 | fixed | leads/41 |
 | [An ingest advised skipping other files' rows](bugs/workers/an-ingest-advised-skipping-other-files-rows.md) | 2027-01-09 | fixed |  |
 | [An ingest could forget the loads](bugs/workers/an-ingest-could-forget-the-loads.md) | 2027-01-09 | fixed | inputs/23 |
 | [An ingest listed a directory in its own way](bugs/workers/an-ingest-listed-a-directory-in-its-own-way.md) | 2027-01-09 | fixed | inputs/05, inputs/16 |
 | [An ingest refused ordinary files](bugs/workers/an-ingest-refused-ordinary-files.md) | 2027-01-09 | fixed | inputs/24 |
-| [An ingest that is killed as it exits counts as a success](bugs/workers/an-ingest-that-is-killed-as-it-exits.md) | 2027-01-09 | open | catalog/06, inputs/34 |
+| [An ingest that is killed as it exits counts as a success](bugs/workers/an-ingest-that-is-killed-as-it-exits.md) | 2027-01-09 | fixed | catalog/06, inputs/34 |
 | [An input without a name was refused](bugs/workers/an-input-without-a-name-was-refused.md) | 2027-01-09 | fixed | inputs/31 |
 | [An insert that waited for its key's delete was lost](bugs/workers/an-insert-that-waited-for-a-delete-was-lost.md) | 2027-01-09 | fixed | keyed/01 |
 | [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
@@ -1100,13 +1143,13 @@
 | [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | inputs/30 |
 | [Changing one option of a keyed table dropped its order](bugs/workers/changing-one-option-dropped-the-order.md) | 2027-01-09 | fixed | keyed/21 |
 | [Completing updates stopped a lane, or ended every pool](bugs/workers/completing-updates-stopped-lanes-and-pools.md) | 2027-01-09 | fixed | keyed/09, stress/02 |
-| [Debezium's old values showed in a column that was added again](bugs/workers/debeziums-old-values-showed-in-a-column-added-again.md) | 2027-01-09 | open | keyed/42 |
+| [Debezium's old values showed in a column that was added again](bugs/workers/debeziums-old-values-showed-in-a-column-added-again.md) | 2027-01-09 | fixed | keyed/42 |
 | [Dropped columns starved a statement](bugs/workers/dropped-columns-starved-a-statement.md) | 2027-01-09 | fixed | rows/97 |
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
 | [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
 | [Keying a table lost a row that followed its key's delete](bugs/workers/keying-lost-a-row-that-followed-its-delete.md) | 2027-01-09 | fixed | catalog/01 |
 | [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | fixed | catalog/04, keyed/44 |
-| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | open | keyed/73, keyed/47 |
+| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | fixed | keyed/73, keyed/47 |
 | [Keying kept an updated replay of a deleted key](bugs/workers/keying-kept-an-updated-replay-of-a-deleted-key.md) | 2027-01-09 | fixed | keyed/88 |
 | [Keying kept the older of two updated rows](bugs/workers/keying-kept-the-older-of-two-updated-rows.md) | 2027-01-09 | fixed | keyed/89 |
 | [Keying let a replayed delete take a later INSERT](bugs/workers/keying-let-a-replayed-delete-take-a-later-insert.md) | 2027-01-09 | fixed | keyed/87 |
@@ -1128,3 +1171,16 @@
 | [The last release cannot key a table again](bugs/workers/the-last-release-could-not-key-a-table-again.md) | 2027-01-09 | fixed | keyed/65 |
 | [With the guide's connector settings alone, long arrays stopped a lane](bugs/workers/the-guides-connector-left-long-arrays-out.md) | 2027-01-09 | fixed | keyed/05 |
 | [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |
+| [A guess about a Debezium delete lost rows](bugs/workers/a-guess-about-a-debezium-delete-lost-rows.md) | 2027-01-10 | fixed | keyed/48 |
+| [A mover's `--once` never ended beside a steady producer](bugs/workers/a-movers-once-never-ended-beside-a-producer.md) | 2027-01-10 | fixed |  |
+| [A pool leaked each manifest's schema](bugs/workers/a-pool-leaked-each-manifests-schema.md) | 2027-01-10 | fixed |  |
+| [A purge ended before forgotten deletes were erased](bugs/workers/a-purge-ended-before-forgotten-deletes-were-erased.md) | 2027-01-10 | fixed |  |
+| [A remapped order outdated every later change](bugs/workers/a-remapped-order-outdated-every-later-change.md) | 2027-01-10 | fixed |  |
+| [A restore forgot finished ingests](bugs/workers/a-restore-forgot-finished-ingests.md) | 2027-01-10 | fixed |  |
+| [A snapshot's null was published as its default](bugs/workers/a-snapshots-null-was-published-as-its-default.md) | 2027-01-10 | fixed | keyed/84 |
+| [A widened float stopped trimming](bugs/workers/a-widened-float-stopped-trimming.md) | 2027-01-10 | fixed | stress/02 |
+| [An expiry stopped a follower for good](bugs/workers/an-expiry-stopped-a-follower-for-good.md) | 2027-01-10 | fixed |  |
+| [Defaults hid losses and leaks](bugs/workers/defaults-hid-losses.md) | 2027-01-10 | fixed |  |
+| [Keying dropped a key's latest row](bugs/workers/keying-dropped-a-keys-latest-row.md) | 2027-01-10 | fixed |  |
+| [Keying missed deletes that its log lacked](bugs/workers/keying-missed-deletes-that-its-log-lacked.md) | 2027-01-10 | fixed | keyed/47, keyed/80 |
+| [`--once` ended before its work was done](bugs/workers/once-ended-before-its-work-was-done.md) | 2027-01-10 | fixed | outside/03, outside/11 |

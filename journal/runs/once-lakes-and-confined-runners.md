@@ -1,6 +1,6 @@
 # Trials of `--once`, rows beside a lake, and confined runners
 
-Date: 2027-01-10. Area: workers.
+Date: 2027-01-10. Area: workers. Status: past.
 
 Somebody who had not written them tried these on real processes at 9b841d72, with one node, a Kafka 4.4 broker and PyIceberg's tables on the local disk.
 
