@@ -20,14 +20,17 @@
     <module>model</module>
     <module>catalog</module>
     <module>client</module>
+    <module>data</module>
     <module>stores/api</module>
+    <module>stores/parquet</module>
+    <module>stores/core</module>
     <module>stores/contract</module>
     <module>stores/log</module>
     <module>stores/kafka</module>
     <module>stores/jdbc</module>
     <module>stores/iceberg</module>
     <module>stores/s3</module>
-    <module>engines/splits</module>
+    <module>scan</module>
     <module>engines/duckdb</module>
     <module>engines/spark</module>
     <module>engines/iceberg-rest</module>
@@ -35,7 +38,10 @@
     <module>engines/jdbc</module>
     <module>server</module>
     <module>local</module>
+    <module>writing</module>
+    <module>ingest</module>
     <module>workers</module>
+    <module>recovery</module>
     <module>statements</module>
     <module>harness/torture</module>
     <module>harness/queries</module>

@@ -59,6 +59,11 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-recovery</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -24,6 +24,26 @@
       <artifactId>fedcat-stores-iceberg</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-parquet</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-data</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Named again, because the store leaves out the HTTP library that Iceberg's REST classes need. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>
@@ -34,6 +54,28 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
       <version>${caffeine.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
+    </dependency>
+    <!-- The classes of a Parquet footer, without Hadoop. -->
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-format-structures</artifactId>
+      <version>1.17.1</version>
+      <exclusions>
+        <exclusion>
+          <groupId>javax.annotation</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-contract</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -63,6 +63,11 @@
       <version>${project.version}</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-recovery</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- For Iceberg's own REST client. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>fedcat-stores-api</artifactId>
-  <description>What workers and engines know of a log, a row store and a file store, and how each reads as a table's columns.</description>
+  <description>The interfaces of a log, a row store and a file store, with their values, locations and holds.</description>
 
   <dependencies>
     <dependency>
@@ -20,29 +20,14 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.ethlo.time</groupId>
-      <artifactId>itu</artifactId>
-      <version>1.17.0</version>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-data</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
       <version>1.6.23</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-      <version>${caffeine.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.awaitility</groupId>
-      <artifactId>awaitility</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,4 +1,7 @@
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.Destination;
@@ -11,9 +14,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.Turn;
 import java.util.List;

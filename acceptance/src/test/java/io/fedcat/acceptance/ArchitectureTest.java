@@ -17,12 +17,14 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.properties.HasName;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceRule;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -34,37 +36,64 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The arrows between the modules, as ARCHITECTURE.md draws them. */
 class ArchitectureTest {
-    /** What each module may use besides itself. */
+    /** What each module, or each in a directory, may use besides itself. */
     private static final Map<String, List<String>> ARROWS = new TreeMap<>(Map.ofEntries(
             Map.entry("model", List.of()),
-            Map.entry("catalog", List.of("model")),
-            Map.entry("server", List.of("model", "catalog")),
-            Map.entry("client", List.of("model")),
-            Map.entry("local", List.of("model", "catalog", "client", "server")),
-            Map.entry("stores", List.of("model")),
-            Map.entry("workers", List.of("model", "client", "stores", "engines")),
-            Map.entry("engines", List.of("model", "client", "stores", "statements", "workers")),
-            Map.entry("statements", List.of("model", "client", "stores", "workers", "engines")),
-            Map.entry("demo", List.of("model", "client", "local", "workers", "engines", "stores")),
-            Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "statements", "stores")),
+            Map.entry("catalog", words("model")),
+            Map.entry("client", words("model")),
+            Map.entry("data", words("model")),
+            Map.entry("server", words("model catalog")),
+            Map.entry("stores/api", words("model data")),
+            Map.entry("stores/parquet", words("model data stores/api")),
+            Map.entry("stores/core", words("model data stores/api")),
+            Map.entry("local", words("model catalog client server")),
+            Map.entry("stores", words("model data stores/api stores/parquet")),
+            Map.entry("scan", words("model client data stores/api stores/core")),
+            Map.entry("writing", words("model client data stores/api stores/core scan")),
+            Map.entry("ingest", words("model client data stores/api stores/core scan writing")),
+            Map.entry("workers", words("model client data stores/api stores/core scan writing ingest")),
+            Map.entry("recovery", words("model client data stores/api stores/core scan writing ingest workers")),
+            Map.entry(
+                    "engines",
+                    words(
+                            "model client data stores/api stores/parquet stores/core stores scan writing ingest workers statements")),
+            Map.entry(
+                    "statements",
+                    words(
+                            "model client data stores/api stores/parquet stores/core stores scan writing ingest workers recovery engines")),
+            Map.entry(
+                    "demo",
+                    words(
+                            "model client data stores/api stores/parquet stores/core local stores scan writing ingest workers recovery engines")),
+            Map.entry(
+                    "harness",
+                    words(
+                            "model client data stores/api stores/parquet stores/core local stores scan writing ingest workers recovery engines statements")),
             Map.entry(
                     "cli",
-                    List.of(
-                            "model",
-                            "catalog",
-                            "server",
-                            "client",
-                            "local",
-                            "stores",
-                            "workers",
-                            "engines",
-                            "statements",
-                            "demo")),
-            Map.entry("lab", List.of("cli", "harness"))));
+                    words(
+                            "model catalog client data server stores/api stores/parquet stores/core local stores scan writing ingest workers recovery engines statements demo")),
+            Map.entry("harness/lab", words("harness cli"))));
+
+    /** Each is a package and one that it uses, which closes a cycle. Let this list only shrink. */
+    private static final List<List<String>> USES_IN_CYCLES = List.of(
+            List.of("harness.bench.run", "harness.bench.report"),
+            List.of("harness.queries", "harness.queries.company"),
+            List.of("harness.queries", "harness.queries.live"),
+            List.of("harness.queries", "harness.queries.scans"),
+            List.of("harness.queries", "harness.queries.tidewater"),
+            List.of("harness.torture.workload", "harness.torture.workload.rows"),
+            List.of("stores", "stores.core.cache"),
+            List.of("stores.core", "stores"),
+            List.of("workers.bad", "workers.keyed"),
+            List.of("workers.edit", "workers.keyed"),
+            List.of("workers.turn", "workers.edit"));
+
+    private static final String ROOT =
+            Path.of("..").toAbsolutePath().normalize().toUri().getPath();
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -74,55 +103,45 @@ class ArchitectureTest {
         return ARROWS.keySet();
     }
 
+    static Stream<String> directories() {
+        return CLASSES.stream().map(ArchitectureTest::directoryOf).distinct().sorted();
+    }
+
     @ParameterizedTest
     @MethodSource("modules")
     void aModuleUsesOnlyThoseThatItsArrowsPointTo(String module) {
         Stream<String> allowed = Stream.concat(Stream.of(module), requireNonNull(ARROWS.get(module)).stream());
         noClasses()
-                .that(inModules(Stream.of(module)))
+                .that(builtIn(Stream.of(module)))
                 .should()
-                .dependOnClassesThat(resideInAnyPackage("io.fedcat..").and(not(inModules(allowed))))
+                .dependOnClassesThat(resideInAnyPackage("io.fedcat..").and(not(builtIn(allowed))))
                 .check(CLASSES);
     }
 
     @Test
     void everyClassIsInAModuleThatHasArrows() {
-        classes().should(be(inModules(modules().stream()))).check(CLASSES);
+        classes().should(be(builtIn(modules().stream()))).check(CLASSES);
     }
 
     @Test
     void amongTheEnginesOnlyTheSqlServerChangesRows() {
         noClasses()
-                .that(inModules(Stream.of("engines")).and(not(inModules(Stream.of("engines.flight")))))
+                .that(inPackages(Stream.of("engines")).and(not(inPackages(Stream.of("engines.flight")))))
                 .should()
-                .dependOnClassesThat(inModules(Stream.of("statements", "workers")))
-                .check(CLASSES);
-    }
-
-    /** They look for rows with a scan of the table, as a few classes do for an unfinished ingest's, and for attached ones. */
-    @Test
-    void amongTheWorkersOnlyRecoveryCorrectionsKeysFollowersAndPurgesUseAnEngine() {
-        noClasses()
-                .that(inModules(Stream.of("workers"))
-                        .and(not(inModules(Stream.of(
-                                "workers.recovery",
-                                "workers.correct",
-                                "workers.keyed",
-                                "workers.follow",
-                                "workers.purge")))))
-                .and()
-                .haveNameNotMatching(".*[.]ingest[.](WrittenRows|Batch|Ingester|ResumableIngest)")
-                .and()
-                .haveNameNotMatching(".*[.](load[.]Staging|inspect[.]OverlapWatch)")
-                .should()
-                .dependOnClassesThat(inModules(Stream.of("engines")))
+                .dependOnClassesThat(inPackages(Stream.of("statements", "workers")))
                 .check(CLASSES);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"model", "catalog", "server", "client"})
-    void noPackageUsesOneThatUsesIt(String module) {
-        slices().matching("io.fedcat.(**)").should().beFreeOfCycles().check(CLASSES.that(inModules(Stream.of(module))));
+    @MethodSource("directories")
+    void noPackageUsesOneThatUsesIt(String directory) {
+        SliceRule rule = slices().matching("io.fedcat.(**)").should().beFreeOfCycles();
+        for (List<String> use : USES_IN_CYCLES) {
+            rule = rule.ignoreDependency(
+                    resideInAnyPackage("io.fedcat." + use.get(0)), resideInAnyPackage("io.fedcat." + use.get(1)));
+        }
+        rule.check(CLASSES.that(DescribedPredicate.describe(
+                "are in " + directory, type -> directoryOf(type).equals(directory))));
     }
 
     /** Replicas that apply the same log must reach the same state, so the list says what is allowed. */
@@ -161,7 +180,7 @@ class ArchitectureTest {
                                 "nanoTime|currentTimeMillis|getenv|getProperty|identityHashCode|random|shuffle|parallel.*"));
 
         noClasses()
-                .that(inModules(Stream.of("catalog")))
+                .that(inPackages(Stream.of("catalog")))
                 .should()
                 .dependOnClassesThat(not(harmless).or(exceptions))
                 .orShould()
@@ -173,7 +192,7 @@ class ArchitectureTest {
     @Test
     void onlyTheIndexOfAPackedMapDrawsASecret() {
         noClasses()
-                .that(inModules(Stream.of("catalog")))
+                .that(inPackages(Stream.of("catalog")))
                 .and()
                 .doNotHaveFullyQualifiedName("io.fedcat.catalog.collections.PackedMap$Index")
                 .should()
@@ -188,8 +207,33 @@ class ArchitectureTest {
         noClasses().should().callMethod(Process.class, "onExit").check(CLASSES);
     }
 
-    private static DescribedPredicate<JavaClass> inModules(Stream<String> modules) {
-        return resideInAnyPackage(
-                modules.map(module -> "io.fedcat." + module + "..").toArray(String[]::new));
+    private static List<String> words(String text) {
+        return List.of(text.split(" ", -1));
+    }
+
+    /** It goes by where a class was built, since some packages are not named after their module. */
+    private static DescribedPredicate<JavaClass> builtIn(Stream<String> modules) {
+        List<String> names = modules.toList();
+        return DescribedPredicate.describe(
+                "are built in " + names, type -> names.contains(moduleOf(directoryOf(type))));
+    }
+
+    /** The directory or its nearest parent that has arrows. */
+    private static String moduleOf(String directory) {
+        int slash = directory.lastIndexOf('/');
+        return ARROWS.containsKey(directory) || slash < 0 ? directory : moduleOf(directory.substring(0, slash));
+    }
+
+    private static String directoryOf(JavaClass type) {
+        String file = type.getBaseComponentType()
+                .getSource()
+                .map(source -> source.getUri().getSchemeSpecificPart())
+                .orElse("");
+        int root = file.indexOf(ROOT);
+        return root < 0 ? file : file.substring(root + ROOT.length()).replaceFirst("/target/.*", "");
+    }
+
+    private static DescribedPredicate<JavaClass> inPackages(Stream<String> names) {
+        return resideInAnyPackage(names.map(name -> "io.fedcat." + name + "..").toArray(String[]::new));
     }
 }

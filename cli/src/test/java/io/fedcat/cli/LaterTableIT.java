@@ -2,9 +2,9 @@ package io.fedcat.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.disk.Disk;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

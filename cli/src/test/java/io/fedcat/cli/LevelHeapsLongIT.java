@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
@@ -18,7 +19,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.fedcat.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.FaultyBucket.Fault;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.apache.iceberg.CatalogUtil;

@@ -2,6 +2,8 @@ package io.fedcat.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.Values;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.stores.Artifacts;
@@ -12,8 +14,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.Values;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;

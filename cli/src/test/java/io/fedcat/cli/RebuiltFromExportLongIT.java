@@ -6,12 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

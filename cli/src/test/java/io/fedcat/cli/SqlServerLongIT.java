@@ -9,10 +9,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.Signals;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.Disk;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;

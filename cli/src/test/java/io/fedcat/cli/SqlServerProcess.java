@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.local.Jvm;
+import io.fedcat.local.Keyring;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
-import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.SecurityConfig;
 import java.io.IOException;

@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
+import io.fedcat.data.row.Origin;
+import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.local.Directories;
 import io.fedcat.local.Exits;
 import io.fedcat.local.LocalCluster;
@@ -27,8 +29,6 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.KeyedOrders;
-import io.fedcat.stores.iceberg.SnapshotExporter;
-import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.event.Step;

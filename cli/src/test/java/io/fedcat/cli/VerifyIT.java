@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.local.LocalCluster;
@@ -23,8 +25,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;

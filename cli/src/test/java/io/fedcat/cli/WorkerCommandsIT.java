@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.fedcat.demo;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.demo.check.Checker;
 import io.fedcat.demo.check.Tally;
 import io.fedcat.demo.scene.ColumnAdded;
@@ -20,7 +21,6 @@ import io.fedcat.demo.traffic.Ledger;
 import io.fedcat.demo.traffic.Producer;
 import io.fedcat.demo.traffic.Reweigher;
 import io.fedcat.demo.traffic.Shipments;
-import io.fedcat.engines.verify.Verifier;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalClusterException;
 import io.fedcat.local.stores.KafkaBroker;
@@ -29,9 +29,9 @@ import io.fedcat.local.stores.StoreServers;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.Table;
+import io.fedcat.scan.verify.Verifier;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import java.io.PrintWriter;

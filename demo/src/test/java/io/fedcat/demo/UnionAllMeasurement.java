@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.demo.stage.Role;
 import io.fedcat.demo.stage.Stage;
 import io.fedcat.demo.traffic.Ledger;
@@ -21,8 +23,6 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -3,7 +3,6 @@ package io.fedcat.local;
 import io.fedcat.local.disk.SlowDiskAgent;
 import io.fedcat.local.memory.MemoryCatalog;
 import io.fedcat.local.memory.MemoryNode;
-import io.fedcat.local.security.Keyring;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;

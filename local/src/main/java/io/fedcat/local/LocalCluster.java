@@ -6,7 +6,6 @@ import io.fedcat.client.ClientOptions;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.memory.MemoryNode;
-import io.fedcat.local.security.Keyring;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Secret;
 import io.fedcat.model.cluster.Member;

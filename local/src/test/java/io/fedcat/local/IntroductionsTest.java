@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.SecurityConfig;

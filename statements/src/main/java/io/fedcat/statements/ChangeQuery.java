@@ -2,6 +2,7 @@ package io.fedcat.statements;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.data.row.OriginColumns;
 import io.fedcat.engines.duckdb.Sql;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.duckdb.SqlToken;
@@ -9,7 +10,6 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.row.OriginColumns;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

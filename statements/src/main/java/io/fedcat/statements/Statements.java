@@ -1,13 +1,14 @@
 package io.fedcat.statements;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.OriginColumns;
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
-import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -15,9 +16,8 @@ import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.scan.verify.AttachedRows;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
@@ -98,7 +98,7 @@ public final class Statements {
     /**
      * @throws QueryException if the statement is wrong. As after any refusal, nothing has changed.
      * @throws io.fedcat.model.error.CatalogException if the catalog refuses it, as without the privilege {@code edit}
-     * @throws io.fedcat.stores.error.StoreException if a store cannot be read or written
+     * @throws io.fedcat.data.error.StoreException if a store cannot be read or written
      * @throws io.fedcat.workers.turn.UnknownOutcomeException if the catalog fell silent. The table's history then shows whether it was saved.
      */
     public Result execute(String sql) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.data.row.Row;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
@@ -12,8 +13,7 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.table.Source;
-import io.fedcat.stores.row.Row;
-import io.fedcat.workers.bad.KeptBadRecords;
+import io.fedcat.recovery.KeptBadRecords;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
@@ -19,7 +20,6 @@ import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Step;

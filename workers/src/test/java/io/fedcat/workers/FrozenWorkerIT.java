@@ -8,11 +8,11 @@ import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.FencedException;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.FencedException;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;

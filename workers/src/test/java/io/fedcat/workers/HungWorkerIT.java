@@ -5,12 +5,12 @@ import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.stores.EachLane;
 import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;

@@ -6,12 +6,12 @@ import static io.fedcat.workers.fixture.Shipments.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fedcat.data.error.FencedException;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.error.FencedException;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Steps;

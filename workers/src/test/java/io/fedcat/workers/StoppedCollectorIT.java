@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
@@ -17,7 +18,6 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.WorkerProcess;

@@ -3,15 +3,15 @@ package io.fedcat.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.correct.Inbox;

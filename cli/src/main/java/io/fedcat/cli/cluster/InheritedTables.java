@@ -1,7 +1,7 @@
 package io.fedcat.cli.cluster;
 
 import io.fedcat.client.FedcatClient;
-import io.fedcat.engines.restore.Cuts;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.report.Clock;
@@ -12,8 +12,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.recovery.restore.Cuts;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

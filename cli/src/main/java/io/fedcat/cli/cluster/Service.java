@@ -1,11 +1,11 @@
 package io.fedcat.cli.cluster;
 
+import io.fedcat.local.Keyring;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalService;
 import io.fedcat.local.net.Port;
-import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.SecurityConfig;
-import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.location.AllowedLocations;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

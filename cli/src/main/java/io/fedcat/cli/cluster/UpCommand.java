@@ -5,7 +5,7 @@ import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.table.FormerStoreDirectories;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.location.AllowedLocations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.fedcat.cli.query;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.cli.support.Text;
-import io.fedcat.stores.row.Values;
+import io.fedcat.data.row.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

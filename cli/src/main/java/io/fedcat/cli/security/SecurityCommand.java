@@ -3,7 +3,7 @@ package io.fedcat.cli.security;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.cli.support.CatalogCommand;
-import io.fedcat.local.security.Keyring;
+import io.fedcat.local.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.SecurityConfig;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.fedcat.cli.support;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.demo.stage.DemoFailure;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.flight.client.SqlServerException;
 import io.fedcat.local.LocalClusterException;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,9 +1,9 @@
 package io.fedcat.cli.support;
 
 import io.fedcat.client.ClientOptions;
-import io.fedcat.stores.AllowedLocations;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.location.AllowedLocations;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -3,10 +3,10 @@ package io.fedcat.cli.table;
 import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.client.FedcatClient;
-import io.fedcat.engines.restore.Cuts;
 import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.retention.Retention.Departed;
 import io.fedcat.model.table.TableName;
+import io.fedcat.recovery.restore.Cuts;
 import java.util.List;
 
 /** The way out for a table whose collector fails on a store that was retired before it was freed. */

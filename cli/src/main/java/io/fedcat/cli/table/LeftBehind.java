@@ -2,6 +2,7 @@ package io.fedcat.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -11,14 +12,13 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.NamePlates;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Traces;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.location.Location;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.UUID;

@@ -1,6 +1,7 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
@@ -8,7 +9,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.publish.Joining;
 import java.time.Duration;

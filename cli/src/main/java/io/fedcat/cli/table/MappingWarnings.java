@@ -1,5 +1,7 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
@@ -8,8 +10,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

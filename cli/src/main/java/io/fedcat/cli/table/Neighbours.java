@@ -7,7 +7,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Location;
+import io.fedcat.stores.location.Location;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.client.HeldClaim;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.claim.ClaimKind;
@@ -14,8 +16,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

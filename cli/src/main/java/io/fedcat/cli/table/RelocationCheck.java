@@ -1,20 +1,20 @@
 package io.fedcat.cli.table;
 
-import io.fedcat.engines.restore.EveryRow;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
+import io.fedcat.recovery.restore.EveryRow;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.attach.SumKeeping;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.core.SumKeeping;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,7 +1,7 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.NativeLibraries;
+import io.fedcat.stores.core.NativeLibraries;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.publish.Publisher;

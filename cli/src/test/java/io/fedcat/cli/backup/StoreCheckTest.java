@@ -2,7 +2,10 @@ package io.fedcat.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.engines.restore.StoreCheck;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
@@ -17,13 +20,10 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.recovery.restore.StoreCheck;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
@@ -19,8 +21,6 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

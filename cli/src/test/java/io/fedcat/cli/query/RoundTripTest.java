@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.Values;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.model.schema.ScalarType;
-import io.fedcat.stores.row.Values;
 import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;

@@ -1,6 +1,7 @@
 package io.fedcat.demo.check;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.demo.traffic.Ledger;
 import io.fedcat.demo.traffic.Shipments;
 import io.fedcat.engines.duckdb.QueryException;
@@ -13,7 +14,6 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Cut;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
 import java.util.List;
 import java.util.Optional;
 

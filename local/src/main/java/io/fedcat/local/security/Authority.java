@@ -34,15 +34,15 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** Signs the certificates of a cluster's nodes. */
-record Authority(X509Certificate certificate, PrivateKey key) {
+public record Authority(X509Certificate certificate, PrivateKey key) {
     private static final Duration LIFETIME = Duration.ofDays(3650);
 
     /** A machine whose clock is wrong must not be locked out by a new certificate. */
     private static final Duration BACKDATED = Duration.ofDays(1);
 
-    record Issued(X509Certificate certificate, PrivateKey key) {}
+    public record Issued(X509Certificate certificate, PrivateKey key) {}
 
-    static Authority create() throws GeneralSecurityException, IOException {
+    public static Authority create() throws GeneralSecurityException, IOException {
         KeyPair keys = newKeys();
         X500Principal name = new X500Principal("CN=fedcat authority " + UUID.randomUUID());
         X509v3CertificateBuilder draft = draft(name, name, keys.getPublic(), LIFETIME)
@@ -52,7 +52,7 @@ record Authority(X509Certificate certificate, PrivateKey key) {
     }
 
     /** @param hosts the names and addresses by which clients reach the node */
-    Issued issue(String cluster, String node, List<String> hosts, Duration lifetime)
+    public Issued issue(String cluster, String node, List<String> hosts, Duration lifetime)
             throws GeneralSecurityException, IOException {
         KeyPair keys = newKeys();
         GeneralName[] names = Stream.concat(

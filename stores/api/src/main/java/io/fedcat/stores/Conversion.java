@@ -1,6 +1,6 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 

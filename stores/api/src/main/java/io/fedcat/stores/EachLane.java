@@ -1,6 +1,6 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.cache.SharedThreads;
+import io.fedcat.data.util.SharedThreads;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

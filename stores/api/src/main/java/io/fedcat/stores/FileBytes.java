@@ -15,7 +15,7 @@ public interface FileBytes extends AutoCloseable {
     /**
      * Reads exactly {@code count} bytes.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if they are gone or damaged
+     * @throws io.fedcat.data.error.MissingDataException if they are gone or damaged
      */
     void read(long position, byte[] into, int offset, int count);
 

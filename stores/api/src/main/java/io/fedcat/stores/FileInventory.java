@@ -9,7 +9,7 @@ public interface FileInventory {
     /**
      * The paths of all Parquet files, with those of the cache and those at former locations.
      *
-     * @throws io.fedcat.stores.error.StoreException if any of these places cannot be seen
+     * @throws io.fedcat.data.error.StoreException if any of these places cannot be seen
      */
     List<String> filesOfRows();
 

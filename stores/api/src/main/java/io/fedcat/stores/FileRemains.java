@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.file.DataFile;
 import java.util.List;
 
 /**

@@ -1,5 +1,11 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.file.ColumnRanges;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.file.Seal;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
@@ -9,8 +15,8 @@ import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.SumFiles;
 import io.fedcat.stores.attach.SumReader;
 import io.fedcat.stores.bad.BadRecordFiles;
-import io.fedcat.stores.cache.CacheDirectory;
-import io.fedcat.stores.cache.MovingFile;
+import io.fedcat.stores.cached.CacheDirectory;
+import io.fedcat.stores.cached.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
@@ -18,9 +24,7 @@ import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SavedEdits;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,7 +63,7 @@ public interface FileStore extends Store {
     /**
      * As {@link #write}, for all the rows of some files of this store's {@linkplain #cache cache}, which are copied in their order.
      *
-     * @throws io.fedcat.stores.cache.DamagedCacheException if one of them is gone or damaged
+     * @throws io.fedcat.stores.cached.DamagedCacheException if one of them is gone or damaged
      */
     Optional<Manifest> writeCached(long token, Projection columns, List<MovingFile> files);
 
@@ -103,7 +107,7 @@ public interface FileStore extends Store {
      * Checks that the store has every data file and dead file that fedcat wrote for these bounds, with its length. It reads the manifests and lists
      * the files, but opens none of them.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if it lacks one
+     * @throws io.fedcat.data.error.MissingDataException if it lacks one
      */
     void requireAllFiles(FileBounds bounds);
 
@@ -111,7 +115,7 @@ public interface FileStore extends Store {
      * Checks that the snapshot of these bounds exists, their first and last manifest, and their newest dead file. That is enough to tell the store from an
      * empty mount point, another disk or an older copy, and cheap enough for every hand-off.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if one does not
+     * @throws io.fedcat.data.error.MissingDataException if one does not
      */
     void requireSameStore(FileBounds bounds);
 
@@ -139,7 +143,7 @@ public interface FileStore extends Store {
     /**
      * An engine must ask this before it uses {@link #check} or {@link #copy}. It may read the file's footer.
      *
-     * @throws io.fedcat.stores.error.StoreException if an attached file does not hold these columns as Iceberg's readers need
+     * @throws io.fedcat.data.error.StoreException if an attached file does not hold these columns as Iceberg's readers need
      */
     FileAccess access(DataFile file, Projection columns);
 
@@ -152,7 +156,7 @@ public interface FileStore extends Store {
     /**
      * For an engine that insists on opening the file by itself, to call first. It reads the file's footer and these columns.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if they do not match their checksums. Attached files have none.
+     * @throws io.fedcat.data.error.MissingDataException if they do not match their checksums. Attached files have none.
      */
     void check(DataFile file, Projection columns);
 
@@ -226,10 +230,10 @@ public interface FileStore extends Store {
     boolean lacksChecksums(Snapshot attached);
 
     /**
-     * As {@link Stores#inspect}, for a later state of an attached table. It looks only at the files that are new.
+     * As {@code Stores.inspect}, for a later state of an attached table. It looks only at the files that are new.
      *
      * @return empty if the attached snapshot is still the current one
-     * @throws io.fedcat.stores.error.StoreException also if the metadata is another table's
+     * @throws io.fedcat.data.error.StoreException also if the metadata is another table's
      */
     Optional<ExistingTable> inspectLater(Snapshot attached, String metadata);
 
@@ -261,7 +265,7 @@ public interface FileStore extends Store {
     /**
      * Finds what is left of some bounds. A file is lost only if the store's listing lacks it, since a read also fails in an outage.
      *
-     * @throws io.fedcat.stores.error.StoreException if a file is listed, but has another length or cannot be read
+     * @throws io.fedcat.data.error.StoreException if a file is listed, but has another length or cannot be read
      */
     FileRemains remains(FileBounds bounds);
 
@@ -278,7 +282,7 @@ public interface FileStore extends Store {
 
     /**
      * Makes the store a restored catalog's. From then on, writers and collectors of the catalog that was backed up get a
-     * {@link io.fedcat.stores.error.FencedException}, and every file that is there already is {@linkplain #kept kept}.
+     * {@link io.fedcat.data.error.FencedException}, and every file that is there already is {@linkplain #kept kept}.
      *
      * @param token above all tokens and versions of the old catalog, and not above any of the new one
      */
@@ -308,7 +312,7 @@ public interface FileStore extends Store {
      * Lets the collector delete those of the {@linkplain #kept kept} files that the table does not use.
      *
      * @param version of the catalog that asks, or its last token if that is higher
-     * @throws io.fedcat.stores.error.FencedException if a later restore has taken the store over
+     * @throws io.fedcat.data.error.FencedException if a later restore has taken the store over
      */
     void discardKept(long version);
 
@@ -327,7 +331,7 @@ public interface FileStore extends Store {
      * The rows that were last {@linkplain #confirm confirmed}, or 0. What was confirmed before a restore does not count.
      *
      * @param token one of the caller's catalog
-     * @throws io.fedcat.stores.error.FencedException if a restored catalog has taken over, whose count says nothing about this one
+     * @throws io.fedcat.data.error.FencedException if a restored catalog has taken over, whose count says nothing about this one
      */
     long confirmedRows(long token);
 
@@ -339,14 +343,14 @@ public interface FileStore extends Store {
 
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {
-        /** See {@link Stores#inspect}. */
+        /** See {@code Stores.inspect}. */
         ExistingTable inspect(
                 Location metadata, StoreSettings settings, boolean takesSums, @Nullable Replaced replaced);
 
         /**
          * The location of an Iceberg table that is at or above this location, if one can be seen from here.
          *
-         * @throws io.fedcat.stores.error.OutOfReachException if the store fails to say
+         * @throws io.fedcat.data.error.OutOfReachException if the store fails to say
          */
         Optional<String> tableAround(Location location, StoreSettings settings);
 

@@ -1,6 +1,6 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.row.Origin;
+import io.fedcat.data.row.Origin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,7 @@ public interface KeptRows {
     /**
      * @param field as a mapping would name it
      * @param name of the column that it was written for. A row store knows only the field.
-     * @param value of a {@link io.fedcat.stores.row.Values class} that a column can have. A row store gives text for all but whole
+     * @param value of a {@link io.fedcat.data.row.Values class} that a column can have. A row store gives text for all but whole
      *     numbers, doubles and bytes.
      */
     record Value(String field, String name, @Nullable Object value) {}

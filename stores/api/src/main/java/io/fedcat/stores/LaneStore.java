@@ -1,9 +1,9 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,7 +16,7 @@ public interface LaneStore extends Store {
      * Streams the rows of a range in the order of their positions. A row store reads as of the range's revision.
      * Positions may have no row: the row was deleted by a correction, or the log has gaps.
      *
-     * <p>This call or the reader throws {@link io.fedcat.stores.error.MissingDataException} if any of the range was
+     * <p>This call or the reader throws {@link io.fedcat.data.error.MissingDataException} if any of the range was
      * collected, is damaged or was never written. An empty range can always be read.
      */
     BatchReader batches(LaneRange range, Projection columns);

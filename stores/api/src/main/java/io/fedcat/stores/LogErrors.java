@@ -1,6 +1,7 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.stores.location.Tenancy;
 import org.jspecify.annotations.Nullable;
 
 /** The errors of a log that no longer holds what a table published from it. Each says how to go on. */
@@ -44,7 +45,7 @@ public record LogErrors(Tenancy tenancy) {
                         .formatted(lane, tenancy.location(), needed, first, wayOn));
     }
 
-    MissingDataException unmarked(int lane) {
+    public MissingDataException unmarked(int lane) {
         return new MissingDataException(
                 ("expected lane %d of '%s' to have a revision, which tells the records that were published from others in their"
                                 + " place; found none. If the log is still the one that they were written to, record it with:"

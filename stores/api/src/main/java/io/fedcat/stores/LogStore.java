@@ -1,14 +1,15 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
+import io.fedcat.stores.location.Location;
 import io.fedcat.stores.propose.LogSample;
 import java.util.List;
 import java.util.Optional;
@@ -136,7 +137,7 @@ public interface LogStore extends LaneStore {
      * Appends records to a lane, in order and durably. It costs a sync, so pass many at once. If it throws, they may
      * have been appended or not.
      *
-     * @param records see {@link io.fedcat.stores.row.JsonRecords}
+     * @param records see {@link io.fedcat.data.row.JsonRecords}
      * @return the position after the last of them
      */
     long append(int lane, List<byte[]> records);
@@ -178,7 +179,7 @@ public interface LogStore extends LaneStore {
      * Checks that the log is the one that the table published from, and that it still holds what was published. A
      * publisher must publish only the ends that this returns, or its publish could hide a truncation from readers.
      *
-     * @throws io.fedcat.stores.error.StoreException that says what happened to the log and how to go on
+     * @throws io.fedcat.data.error.StoreException that says what happened to the log and how to go on
      */
     LogEnds check(LaneBounds published);
 
@@ -248,12 +249,12 @@ public interface LogStore extends LaneStore {
 
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<LogStore> {
-        /** See {@link Stores#sampleLog}. */
+        /** See {@code Stores.sampleLog}. */
         default LogSample sample(Location location, StoreSettings settings) {
             throw new StoreException("expected a topic, as in kafka://HOST:PORT/TOPIC; found another kind of log");
         }
 
-        /** See {@link Stores#inspectLog}. */
+        /** See {@code Stores.inspectLog}. */
         default Optional<ExistingLog> inspect(Location location, StoreSettings settings) {
             return Optional.empty();
         }

@@ -1,9 +1,9 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneBounds;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,10 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Origin;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Origin;
 import java.util.List;
 
 /** Data files that any threads write under one token, and that are then listed together. Each method that writes one returns its path. */

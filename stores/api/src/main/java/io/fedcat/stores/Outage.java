@@ -1,6 +1,6 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.error.OutOfReachException;
+import io.fedcat.data.error.OutOfReachException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

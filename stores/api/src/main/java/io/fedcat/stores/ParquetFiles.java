@@ -1,13 +1,14 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.NestedValues;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowReader;
+import io.fedcat.data.row.RowSource;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.NestedValues;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
-import io.fedcat.stores.row.RowSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -74,7 +75,7 @@ public interface ParquetFiles {
 
     /**
      * Streams the rows of any writer's file, each as the values that are not null by their columns' names. A value is exactly what the
-     * file has, in a {@link io.fedcat.stores.row.Values class} that a column can have, or as an {@link Int96}. Close the stream.
+     * file has, in a {@link io.fedcat.data.row.Values class} that a column can have, or as an {@link Int96}. Close the stream.
      *
      * @throws StoreException if the file is damaged, or a value has no such class. The stream may throw it too.
      */

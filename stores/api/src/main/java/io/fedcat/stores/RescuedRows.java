@@ -1,7 +1,7 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 
 /**
  * The cached rows of a log or a row store that had lost them, as a salvage found them. They are {@linkplain Store#kept kept} in the file store, apart

@@ -1,10 +1,10 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowLength;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.LaneBounds;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowLength;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.OriginRun;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.OriginRun;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +29,9 @@ public interface RowStore extends LaneStore {
      * committed revision, and stores the new rows. A publish, correction or hand-off then makes them visible.
      *
      * @param columns all of the table's columns, in which the rows have their values
-     * @throws io.fedcat.stores.error.FencedException if the lane has seen this token or a later one, or later bounds
-     * @throws io.fedcat.stores.error.MisfitException if a row does not fit the columns
-     * @throws io.fedcat.stores.error.MissingDataException if the store has lost the committed revision
+     * @throws io.fedcat.data.error.FencedException if the lane has seen this token or a later one, or later bounds
+     * @throws io.fedcat.data.error.MisfitException if a row does not fit the columns
+     * @throws io.fedcat.data.error.MissingDataException if the store has lost the committed revision
      */
     default void stage(Revision revision, Projection columns) {
         stage(revision, columns, bytes -> false);
@@ -121,7 +121,7 @@ public interface RowStore extends LaneStore {
      * @param version of the catalog that asks
      * @param shown the table's bounds. They have no lanes if the source has departed.
      * @param mapping the source's fields
-     * @throws io.fedcat.stores.error.FencedException if a later restore has taken the store over
+     * @throws io.fedcat.data.error.FencedException if a later restore has taken the store over
      */
     void discardKept(long version, LaneBounds shown, List<Field> mapping);
 
@@ -137,7 +137,7 @@ public interface RowStore extends LaneStore {
     /**
      * Checks that the store has a committed revision, without reading its rows.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if it does not, as after a failover to a standby that lagged
+     * @throws io.fedcat.data.error.MissingDataException if it does not, as after a failover to a standby that lagged
      */
     void requireRevision(int lane, long revision);
 
@@ -145,7 +145,7 @@ public interface RowStore extends LaneStore {
      * Checks that a lane has lost no write up to the range's revision, and that it holds the range, by counting its rows. A
      * revision that the collector has passed is not lost, so an empty range passes even then.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if it does not
+     * @throws io.fedcat.data.error.MissingDataException if it does not
      */
     void requireHeld(LaneRange range);
 
@@ -153,7 +153,7 @@ public interface RowStore extends LaneStore {
      * The positions of a range whose rows were corrected or deleted between the range's revision and another committed one,
      * which may be earlier or later. The cost depends on the number of corrections, not of rows.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if the store cannot tell, because it lacks one of the revisions or the
+     * @throws io.fedcat.data.error.MissingDataException if the store cannot tell, because it lacks one of the revisions or the
      *     lane was salvaged between them
      */
     List<Long> differences(LaneRange range, long otherRevision);

@@ -14,7 +14,7 @@ import java.util.List;
  *   <li>A read gives exactly the rows that its bounds name, or throws. It never gives fewer.
  *   <li>It remembers the newest restore that took it over, and refuses the writes and deletions of older catalogs. What that
  *       restore found in it is {@linkplain #kept kept} until an operator discards it.
- *   <li>Failures are {@link io.fedcat.stores.error.StoreException}s.
+ *   <li>Failures are {@link io.fedcat.data.error.StoreException}s.
  * </ul>
  */
 public interface Store extends AutoCloseable {
@@ -53,7 +53,7 @@ public interface Store extends AutoCloseable {
         return Traces.NONE;
     }
 
-    /** Where {@link Notices} are kept at this location. It may have other notes too, and reading it creates nothing. */
+    /** Where {@code Notices} are kept at this location. It may have other notes too, and reading it creates nothing. */
     Board noticeBoard();
 
     @Override

@@ -1,5 +1,8 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.StoreMarker;
+import io.fedcat.stores.location.Tenancy;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -7,7 +10,7 @@ import java.util.Optional;
 public interface StoreProvider<S extends Store> {
     boolean opens(Location location);
 
-    /** Loads the native libraries that these stores use. See {@link NativeLibraries}. */
+    /** Loads the native libraries that these stores use. See {@code NativeLibraries}. */
     default void loadLibraries() throws Exception {}
 
     /** Runs the code that these stores' first use would wait for. It sends no request, and writes no file. */
@@ -20,7 +23,7 @@ public interface StoreProvider<S extends Store> {
      * Checks that a location can be used from this process, and writes nothing. It may block for as long as the store's
      * client retries.
      *
-     * @throws io.fedcat.stores.error.StoreException that says what is wrong
+     * @throws io.fedcat.data.error.StoreException that says what is wrong
      */
     void probe(Location location, StoreSettings settings);
 
@@ -37,7 +40,7 @@ public interface StoreProvider<S extends Store> {
     /**
      * Looks for the marker that {@link #mark} left in a row or file store.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if it is not there
+     * @throws io.fedcat.data.error.MissingDataException if it is not there
      */
     default void requireMarker(Location location, StoreMarker marker, StoreSettings settings) {}
 }

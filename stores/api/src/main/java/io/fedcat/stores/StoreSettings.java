@@ -1,5 +1,8 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.location.AllowedLocations;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.SettingsFile;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -75,7 +78,7 @@ public final class StoreSettings {
     }
 
     /** By prefix. It is the same object for as long as nothing changes. */
-    Map<String, Map<String, String>> all() {
+    public Map<String, Map<String, String>> all() {
         return byPrefix.get();
     }
 

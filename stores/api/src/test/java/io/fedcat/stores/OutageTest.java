@@ -3,7 +3,7 @@ package io.fedcat.stores;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.stores.error.OutOfReachException;
+import io.fedcat.data.error.OutOfReachException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.report.RowCounts;
@@ -9,7 +10,6 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.TableClient;

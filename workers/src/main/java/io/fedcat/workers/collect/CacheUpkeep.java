@@ -1,13 +1,13 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.retention.PinnedRows;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
-import io.fedcat.stores.cache.CacheCollector;
-import io.fedcat.stores.cache.PinnedFiles;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.core.cache.CacheCollector;
+import io.fedcat.stores.core.cache.PinnedFiles;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.TableClient;

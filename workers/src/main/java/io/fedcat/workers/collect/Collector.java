@@ -2,6 +2,8 @@ package io.fedcat.workers.collect;
 
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Concern;
@@ -13,15 +15,13 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.cache.TableCache;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.stores.hold.ForeignReaders;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;

@@ -2,6 +2,7 @@ package io.fedcat.workers.collect;
 
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.retention.Retention;
@@ -11,7 +12,6 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import java.time.Duration;
 import java.util.Collections;

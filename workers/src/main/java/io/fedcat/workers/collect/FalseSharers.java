@@ -2,6 +2,7 @@ package io.fedcat.workers.collect;
 
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
@@ -11,10 +12,9 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.AllowedLocations;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.location.AllowedLocations;
+import io.fedcat.stores.location.Location;
 import io.fedcat.workers.WorkerContext;
 import java.util.HashSet;
 import java.util.List;

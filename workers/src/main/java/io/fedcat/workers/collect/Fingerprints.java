@@ -2,10 +2,10 @@ package io.fedcat.workers.collect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.Values;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.Values;
 import io.fedcat.workers.collect.ColumnHistory.Likeness;
 import java.nio.ByteBuffer;
 import java.time.Instant;

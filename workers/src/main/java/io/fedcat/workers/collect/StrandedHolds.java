@@ -2,6 +2,7 @@ package io.fedcat.workers.collect;
 
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.retention.Retention;
@@ -9,11 +10,10 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.FormerLocation;
 import io.fedcat.stores.hold.Holder;
+import io.fedcat.stores.location.Location;
 import io.fedcat.workers.WorkerContext;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;

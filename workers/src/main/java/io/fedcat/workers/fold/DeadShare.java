@@ -1,13 +1,13 @@
 package io.fedcat.workers.fold;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.keyed.HeldRows;
 import java.util.ArrayList;
 import java.util.Iterator;

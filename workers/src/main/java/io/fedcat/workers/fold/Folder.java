@@ -1,5 +1,10 @@
 package io.fedcat.workers.fold;
 
+import io.fedcat.data.error.FencedException;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -10,12 +15,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
-import io.fedcat.stores.error.FencedException;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.Goal;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;

@@ -1,14 +1,14 @@
 package io.fedcat.workers.fold;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.turn.TableClient;
 import java.util.List;
 import java.util.stream.Stream;

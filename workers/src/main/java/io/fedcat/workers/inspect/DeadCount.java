@@ -1,14 +1,14 @@
 package io.fedcat.workers.inspect;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.turn.Activity;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,5 +1,6 @@
 package io.fedcat.workers.inspect;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.SourceHealth;
@@ -13,7 +14,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;

@@ -1,11 +1,11 @@
 package io.fedcat.workers.inspect;
 
-import io.fedcat.engines.verify.LaterOverlaps;
+import io.fedcat.data.error.MisfitException;
 import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MisfitException;
+import io.fedcat.scan.verify.LaterOverlaps;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;

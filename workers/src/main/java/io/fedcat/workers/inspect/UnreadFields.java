@@ -1,5 +1,8 @@
 package io.fedcat.workers.inspect;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.FieldUse;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.TableHealth;
@@ -8,10 +11,7 @@ import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.propose.FieldWatch;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.FieldUse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

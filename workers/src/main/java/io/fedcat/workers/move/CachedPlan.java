@@ -1,7 +1,7 @@
 package io.fedcat.workers.move;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.core.cache.Cover;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

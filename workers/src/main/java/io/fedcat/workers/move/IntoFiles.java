@@ -1,5 +1,7 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.error.ErrorCode;
@@ -9,9 +11,7 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
-import io.fedcat.stores.cache.MovingFile;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.cached.MovingFile;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;

@@ -2,15 +2,15 @@ package io.fedcat.workers.move;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.Turn;

@@ -1,17 +1,17 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.EachLane;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.CacheDirectory;
-import io.fedcat.stores.cache.MovingFile;
-import io.fedcat.stores.cache.TableCache;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.cached.CacheDirectory;
+import io.fedcat.stores.cached.MovingFile;
+import io.fedcat.stores.core.cache.TableCache;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

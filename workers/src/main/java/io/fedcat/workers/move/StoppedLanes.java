@@ -1,12 +1,12 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.error.RecordFailure;
+import io.fedcat.data.error.RowTooLongException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.error.RecordFailure;
-import io.fedcat.stores.error.RowTooLongException;
-import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

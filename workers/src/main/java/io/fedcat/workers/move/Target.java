@@ -18,7 +18,7 @@ interface Target {
     /**
      * The same, but the rows come from the first of a plan's cached files, or from all.
      *
-     * @throws io.fedcat.stores.cache.DamagedCacheException if one of them cannot be used
+     * @throws io.fedcat.stores.cached.DamagedCacheException if one of them cannot be used
      */
     Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan);
 

@@ -1,9 +1,9 @@
 package io.fedcat.workers.pool;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Concern;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;

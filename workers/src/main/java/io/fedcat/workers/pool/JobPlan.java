@@ -4,7 +4,7 @@ import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;

@@ -1,8 +1,8 @@
 package io.fedcat.workers.render;
 
+import io.fedcat.data.error.MisfitException;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.cache.TableCache;
-import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;

@@ -1,9 +1,9 @@
 package io.fedcat.workers.correct;
 
-import io.fedcat.stores.Location;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ServiceLoader;

@@ -3,15 +3,15 @@ package io.fedcat.workers.publish;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.BatchMemory;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.cache.Block;
-import io.fedcat.stores.cache.Cover;
-import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.core.cache.Block;
+import io.fedcat.stores.core.cache.Cover;
 import io.fedcat.workers.fixture.OnOneTable;
 import java.time.Duration;
 import java.util.List;

@@ -3,13 +3,13 @@ package io.fedcat.engines.duckdb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BytesColumn;
+import io.fedcat.data.row.DuckDbText;
+import io.fedcat.data.row.NumberColumn;
+import io.fedcat.data.row.Values;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BytesColumn;
-import io.fedcat.stores.row.DuckDbText;
-import io.fedcat.stores.row.NumberColumn;
-import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.LocalDate;

@@ -1,13 +1,13 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.CachedFile;
-import io.fedcat.stores.cache.Cover;
-import io.fedcat.stores.cache.TableCache;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.cached.CachedFile;
+import io.fedcat.stores.core.cache.Cover;
+import io.fedcat.stores.core.cache.TableCache;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

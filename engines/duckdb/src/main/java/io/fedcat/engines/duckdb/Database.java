@@ -1,6 +1,6 @@
 package io.fedcat.engines.duckdb;
 
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.data.error.MissingDataException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

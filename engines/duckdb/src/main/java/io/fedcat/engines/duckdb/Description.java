@@ -1,9 +1,9 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.data.row.DuckDbText;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.row.DuckDbText;
 import java.nio.charset.StandardCharsets;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;

@@ -10,7 +10,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.core.cache.Cover;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

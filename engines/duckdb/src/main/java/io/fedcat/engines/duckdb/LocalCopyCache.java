@@ -1,9 +1,9 @@
 package io.fedcat.engines.duckdb;
 
-import io.fedcat.stores.DataFile;
-import io.fedcat.stores.Seal;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.TemporaryDirectories;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.TemporaryDirectories;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.file.Seal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,13 +1,13 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Projection;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.FileAccess;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;

@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.engines.duckdb.LiveCopies.Masked;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.dead.LiveCopy;
-import io.fedcat.stores.row.Projection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -76,11 +76,11 @@ public final class QueryResult implements AutoCloseable {
     }
 
     /**
-     * The next row, or null after the last. A value of a column's type is of its {@link io.fedcat.stores.row.Values
+     * The next row, or null after the last. A value of a column's type is of its {@link io.fedcat.data.row.Values
      * class}. Lists are {@link List}s, and structs and maps are {@link Map}s.
      *
      * @throws QueryException if DuckDB fails
-     * @throws io.fedcat.stores.error.StoreException if data is gone or damaged, or a row does not fit the schema
+     * @throws io.fedcat.data.error.StoreException if data is gone or damaged, or a row does not fit the schema
      */
     public @Nullable List<@Nullable Object> next() {
         try {

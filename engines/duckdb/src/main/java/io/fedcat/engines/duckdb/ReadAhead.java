@@ -1,12 +1,12 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.Cover;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.core.cache.Cover;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

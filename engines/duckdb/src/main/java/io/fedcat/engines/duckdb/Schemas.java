@@ -1,10 +1,10 @@
 package io.fedcat.engines.duckdb;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fedcat.data.row.OriginColumns;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.row.OriginColumns;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package io.fedcat.engines.duckdb;
 
-import io.fedcat.stores.Seal;
+import io.fedcat.data.file.Seal;
 import io.fedcat.stores.dead.LiveCopy;
 import java.io.IOException;
 import java.nio.ByteBuffer;

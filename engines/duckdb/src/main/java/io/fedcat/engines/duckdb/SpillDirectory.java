@@ -1,7 +1,7 @@
 package io.fedcat.engines.duckdb;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.TemporaryDirectories;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.TemporaryDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

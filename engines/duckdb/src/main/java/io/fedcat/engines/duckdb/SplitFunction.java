@@ -1,11 +1,11 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.BatchReader;
 import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.fedcat.engines.duckdb;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.data.row.DuckDbText;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.DuckDbText;
 import java.util.List;
 
 /** How DuckDB spells the model's names, strings and types. */

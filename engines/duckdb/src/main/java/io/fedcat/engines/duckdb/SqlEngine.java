@@ -6,7 +6,7 @@ import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.core.cache.Cover;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -64,7 +64,7 @@ public final class SqlEngine {
      * @param sql one query in DuckDB's dialect, which names tables as {@code namespace.name}
      * @throws QueryException if the query is wrong
      * @throws io.fedcat.model.error.CatalogException if there is no cut to be had
-     * @throws io.fedcat.stores.error.StoreException if a store cannot give its share of the cut
+     * @throws io.fedcat.data.error.StoreException if a store cannot give its share of the cut
      */
     public QueryResult query(String sql, CutSource cuts) {
         Phases phases = new Phases();
@@ -222,7 +222,7 @@ public final class SqlEngine {
         }
     }
 
-    /** How a query names a table with three more columns, the {@link io.fedcat.stores.row.OriginColumns}. */
+    /** How a query names a table with three more columns, the {@link io.fedcat.data.row.OriginColumns}. */
     public static String withOrigins(TableName table) {
         return Sql.name(table.namespace()) + "." + Sql.name(table.name() + Schemas.WITH_ORIGINS);
     }

@@ -7,14 +7,14 @@ import static io.fedcat.engines.duckdb.TestTable.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.EveryType;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.row.Row;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;

@@ -3,10 +3,10 @@ package io.fedcat.engines.duckdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.data.row.Origin;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Edits;
-import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.fedcat.engines.duckdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.stores.DataFile;
+import io.fedcat.data.file.DataFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

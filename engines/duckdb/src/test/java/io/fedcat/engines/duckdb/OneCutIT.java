@@ -7,6 +7,7 @@ import static io.fedcat.engines.duckdb.TestTable.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.local.Directories;
@@ -15,7 +16,6 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,12 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -7,10 +7,10 @@ import static io.fedcat.engines.duckdb.TestTable.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fedcat.stores.error.MisfitException;
+import io.fedcat.data.error.MisfitException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,8 +1,8 @@
 package io.fedcat.engines.flight;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.turn.UnknownOutcomeException;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.ErrorFlightMetadata;

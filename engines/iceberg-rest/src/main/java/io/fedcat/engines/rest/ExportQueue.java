@@ -39,7 +39,7 @@ final class ExportQueue<T> {
      */
     private static final Duration CUT_AGAIN_AFTER = Duration.ofSeconds(1);
 
-    /** See {@link io.fedcat.stores.iceberg.SnapshotExporter#export(Table, OptionalLong)}. */
+    /** See {@link io.fedcat.engines.rest.export.SnapshotExporter#export(Table, OptionalLong)}. */
     interface Exporter<T> {
         CompletableFuture<T> export(Table table, OptionalLong oldestHeld);
 

@@ -3,12 +3,12 @@ package io.fedcat.engines.rest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.client.PinnedCut;
+import io.fedcat.engines.rest.export.Dialect;
+import io.fedcat.engines.rest.export.PyIcebergFault;
+import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.stores.iceberg.Dialect;
-import io.fedcat.stores.iceberg.PyIcebergFault;
-import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.netty.util.NetUtil;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;

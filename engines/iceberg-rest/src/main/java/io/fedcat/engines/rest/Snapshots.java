@@ -2,11 +2,11 @@ package io.fedcat.engines.rest;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fedcat.engines.rest.export.Dialect;
+import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.iceberg.Dialect;
-import io.fedcat.stores.iceberg.SnapshotExporter;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

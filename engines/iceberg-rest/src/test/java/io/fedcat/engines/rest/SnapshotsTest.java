@@ -3,6 +3,7 @@ package io.fedcat.engines.rest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.engines.rest.export.Dialect;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
@@ -14,7 +15,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.iceberg.Dialect;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;

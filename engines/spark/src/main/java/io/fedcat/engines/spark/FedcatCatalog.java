@@ -10,7 +10,7 @@ import io.fedcat.engines.splits.TableNames;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.location.AllowedLocations;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,13 +4,13 @@ import static io.fedcat.harness.engines.LiveTable.FILES;
 import static io.fedcat.harness.engines.LiveTable.LOG;
 import static io.fedcat.harness.engines.LiveTable.ROWS;
 
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.EveryType;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.fedcat.harness.engines;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.row.Values;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Values;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A query engine that is connected to the tests' catalog. To have another compared, add it to {@link Engines}.
  *
  * <p>Queries are in the SQL that all engines share. They name a table as {@code [namespace.name]}. Values come back as
- * text that {@link io.fedcat.stores.row.Values#fit} can read.
+ * text that {@link io.fedcat.data.row.Values#fit} can read.
  */
 public interface Engine extends AutoCloseable {
     Pattern TABLE = Pattern.compile("\\[(\\w+\\.\\w+)]");

@@ -5,15 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.row.Values;
+import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.harness.engines.differential.DiskFileIO;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
-import io.fedcat.stores.iceberg.SnapshotExporter;
-import io.fedcat.stores.iceberg.parquet.IcebergTypes;
-import io.fedcat.stores.row.Values;
+import io.fedcat.stores.parquet.IcebergTypes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.fedcat.harness.engines;
 
+import io.fedcat.data.disk.Disk;
 import io.fedcat.local.Exits;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
-import io.fedcat.stores.AllowedLocations;
-import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.location.AllowedLocations;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -1,5 +1,6 @@
 package io.fedcat.stores.attach;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.LaneVector;
@@ -8,7 +9,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
-import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

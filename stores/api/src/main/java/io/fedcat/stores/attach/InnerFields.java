@@ -1,10 +1,10 @@
 package io.fedcat.stores.attach;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.UnreadField;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
-import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.fedcat.stores.attach;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.net.URL;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -44,12 +44,12 @@ public record RestTable(String catalog, String warehouse, String name) {
     }
 
     /** How a list of locations names it. No URL has the {@code #}, and neither part has a slash, so none can pass for another. */
-    String place() {
+    public String place() {
         return catalog + "#" + encoded(warehouse) + "/" + name.replace("/", "%2F");
     }
 
     /** Below the catalog's prefix. */
-    String path(String namespaceSeparator) {
+    public String path(String namespaceSeparator) {
         List<String> levels =
                 Stream.of(name.split("\\.", -1)).map(RestTable::encoded).toList();
         return "/namespaces/%s/tables/%s"
@@ -58,7 +58,7 @@ public record RestTable(String catalog, String warehouse, String name) {
                         levels.get(levels.size() - 1));
     }
 
-    static String encoded(String text) {
+    public static String encoded(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 

@@ -11,7 +11,7 @@ public interface SumFiles {
      */
     String write(long schemaId, SumList list);
 
-    /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
+    /** @throws io.fedcat.data.error.MissingDataException if it is gone or damaged */
     SumList read(String name);
 
     /**

@@ -2,7 +2,7 @@ package io.fedcat.stores.attach;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.stores.Sha256;
+import io.fedcat.data.util.Sha256;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -2,10 +2,11 @@ package io.fedcat.stores.bad;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.RawRecord;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Origin;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

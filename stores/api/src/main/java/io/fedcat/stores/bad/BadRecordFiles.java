@@ -1,6 +1,6 @@
 package io.fedcat.stores.bad;
 
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.data.error.MissingDataException;
 import java.util.List;
 
 /**
@@ -34,7 +34,7 @@ public interface BadRecordFiles {
         }
     }
 
-    /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
+    /** @throws io.fedcat.data.error.MissingDataException if it is gone or damaged */
     List<BadRecord> read(String name);
 
     void delete(String name);

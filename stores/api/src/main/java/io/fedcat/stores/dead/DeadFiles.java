@@ -1,11 +1,11 @@
 package io.fedcat.stores.dead;
 
+import io.fedcat.data.row.Key;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
-import io.fedcat.stores.key.Key;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -19,7 +19,7 @@ public interface DeadFiles {
     /** The same, for a file that {@linkplain DeadFile#wasScreened was screened}. */
     DeadFile writeScreened(long token, DeadSet origins);
 
-    /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
+    /** @throws io.fedcat.data.error.MissingDataException if it is gone or damaged */
     DeadSet read(DeadFile file);
 
     /**
@@ -32,7 +32,7 @@ public interface DeadFiles {
     /**
      * As {@link Graves#read}.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged. What it has passed on by then may be wrong.
+     * @throws io.fedcat.data.error.MissingDataException if it is gone or damaged. What it has passed on by then may be wrong.
      */
     void readGraves(DeadFile file, int orderColumns, BiConsumer<Key, Grave> action);
 

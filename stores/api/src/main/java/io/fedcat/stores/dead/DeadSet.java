@@ -1,12 +1,12 @@
 package io.fedcat.stores.dead;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Origin;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.stores.DataFile;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Origin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

@@ -1,11 +1,11 @@
 package io.fedcat.stores.dead;
 
+import io.fedcat.data.row.Origin;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.row.Origin;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;

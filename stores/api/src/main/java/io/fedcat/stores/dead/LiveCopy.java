@@ -1,6 +1,6 @@
 package io.fedcat.stores.dead;
 
-import io.fedcat.stores.Seal;
+import io.fedcat.data.file.Seal;
 import java.io.IOException;
 import org.roaringbitmap.RoaringBitmap;
 

@@ -1,7 +1,7 @@
 package io.fedcat.stores.dead;
 
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,7 +42,7 @@ public final class OriginRuns {
     }
 
     /** The numbers of the rows that have these origins. */
-    RoaringBitmap rowsOf(DeadSet dead) {
+    public RoaringBitmap rowsOf(DeadSet dead) {
         RoaringBitmap rows = new RoaringBitmap();
         runs.forEach((block, ofBlock) -> {
             RoaringBitmap positions = dead.in(block);
@@ -73,7 +73,7 @@ public final class OriginRuns {
         return Integer.toUnsignedLong(positions.peekNext());
     }
 
-    long heapBytes() {
+    public long heapBytes() {
         return starts.getLongSizeInBytes()
                 + runs.values().stream()
                         .mapToLong(some -> HEAP_PER_BLOCK + (long) Long.BYTES * some.length)

@@ -1,12 +1,11 @@
 package io.fedcat.stores.hold;
 
-import io.fedcat.stores.Notices;
 import java.util.Collection;
 import java.util.Map;
 
 /**
  * A few small notes that are kept beside a log, for all who use it. A note never changes, and no name is used twice, so
- * a process that wakes up late cannot overwrite a newer one. Failures are {@link io.fedcat.stores.error.StoreException}s.
+ * a process that wakes up late cannot overwrite a newer one. Failures are {@link io.fedcat.data.error.StoreException}s.
  */
 public interface Board {
     /** Begins the names of the copies that ingests post of their notes. They hold no record back. */
@@ -17,7 +16,7 @@ public interface Board {
 
     String PLACES_PREFIX = "places-";
 
-    /** Begins the names of {@link Notices}. The release that has none passes over a note only if it knows how its name begins. */
+    /** Begins the names of {@code Notices}. The release that has none passes over a note only if it knows how its name begins. */
     String NOTICE_PREFIX = "places-notice-";
 
     /** The notes by name, as they all were at one moment during this call. They are durable. */

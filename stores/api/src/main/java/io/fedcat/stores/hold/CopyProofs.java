@@ -1,9 +1,9 @@
 package io.fedcat.stores.hold;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.location.Tenancy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

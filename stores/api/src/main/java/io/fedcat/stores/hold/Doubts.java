@@ -1,10 +1,10 @@
 package io.fedcat.stores.hold;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.error.MissingDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

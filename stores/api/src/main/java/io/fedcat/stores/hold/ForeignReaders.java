@@ -1,8 +1,8 @@
 package io.fedcat.stores.hold;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.retention.Retention;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.location.Tenancy;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;

@@ -1,11 +1,11 @@
 package io.fedcat.stores.hold;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package io.fedcat.stores.hold;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.location.Tenancy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

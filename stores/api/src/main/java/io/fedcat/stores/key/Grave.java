@@ -1,5 +1,6 @@
 package io.fedcat.stores.key;
 
+import io.fedcat.data.row.Order;
 import java.util.List;
 
 /**
@@ -26,7 +27,7 @@ public record Grave(Kind kind, Order order, int lane) {
     }
 
     private static final int LANE_SHIFT = Byte.SIZE;
-    static final List<Kind> KINDS = List.of(Kind.values());
+    public static final List<Kind> KINDS = List.of(Kind.values());
 
     public Grave(Kind kind, Order order) {
         this(kind, order, 0);

@@ -1,5 +1,7 @@
 package io.fedcat.stores.key;
 
+import io.fedcat.data.row.Key;
+import io.fedcat.data.row.Order;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;

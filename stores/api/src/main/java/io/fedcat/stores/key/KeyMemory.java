@@ -1,9 +1,9 @@
 package io.fedcat.stores.key;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 
 /**
- * The half of the heap that {@link KeyMap}s may fill. It is safe for any number of threads.
+ * The half of the heap that {@code KeyMap}s may fill. It is safe for any number of threads.
  *
  * <p>A share that is still being filled counts against no settled one. So a table that does not fit is refused itself, and takes no room from
  * those that run.

@@ -1,5 +1,8 @@
 package io.fedcat.stores.key;
 
+import io.fedcat.data.row.Key;
+import io.fedcat.data.row.Order;
+
 /** A rare fact about a key, with an order. It is kept among the graves, under a key that is derived from its own. The numbers that are missing were used by earlier releases. */
 public enum Mark {
     /** The table's last truncation, under the key {@link #TABLE}. */

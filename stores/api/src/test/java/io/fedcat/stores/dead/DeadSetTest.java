@@ -2,8 +2,8 @@ package io.fedcat.stores.dead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.Origin;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.row.Origin;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

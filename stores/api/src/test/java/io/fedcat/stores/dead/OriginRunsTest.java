@@ -2,7 +2,7 @@ package io.fedcat.stores.dead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.stores.row.Origin;
+import io.fedcat.data.row.Origin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

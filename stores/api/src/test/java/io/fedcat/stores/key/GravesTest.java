@@ -2,6 +2,8 @@ package io.fedcat.stores.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.Key;
+import io.fedcat.data.row.Order;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package io.fedcat.stores.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import org.junit.jupiter.api.Test;
 
 class KeyMemoryTest {

@@ -1,9 +1,9 @@
 package io.fedcat.stores.contract;
 
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.Values;
 import io.fedcat.model.schema.ScalarType;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

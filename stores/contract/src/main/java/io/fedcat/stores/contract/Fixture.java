@@ -1,5 +1,6 @@
 package io.fedcat.stores.contract;
 
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
@@ -16,8 +17,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.location.Tenancy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,9 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
-import io.fedcat.stores.iceberg.parquet.Copy;
-import io.fedcat.stores.iceberg.parquet.Copy.Stored;
+import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.parquet.Copy;
+import io.fedcat.stores.parquet.Copy.Stored;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
  * Keeps one table's {@linkplain Copy copies} of one kind. They lie in the cache, under the version of the table's schema, so all
  * fronts and all cuts of that schema share them. One thread at a time may call it.
  */
-final class Copies {
+public final class Copies {
     private static final Pattern DIGEST = Pattern.compile("_([\\p{XDigit}-]{36})\\.[^/]*$");
 
     /** In the name of a copy of one of fedcat's own files, before the stem of that. A purge deletes it with its original. */
@@ -35,7 +36,7 @@ final class Copies {
     private long checkedAt;
 
     /** Copies are checked in turn, so many at a call, and no more often than this. */
-    Copies(int checkedAtOnce, Duration betweenChecks) {
+    public Copies(int checkedAtOnce, Duration betweenChecks) {
         this.checkedAtOnce = checkedAtOnce;
         this.betweenChecks = betweenChecks;
         this.checkedAt = System.nanoTime() - betweenChecks.toNanos();
@@ -47,7 +48,7 @@ final class Copies {
      * @param present the lengths of the schema's copies, by their paths
      * @param attached the locations of those originals that are an attached table's
      */
-    Map<UUID, Stored> of(
+    public Map<UUID, Stored> of(
             List<? extends Copy> copies,
             Map<String, Long> present,
             Set<String> attached,

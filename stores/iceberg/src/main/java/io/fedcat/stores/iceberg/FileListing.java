@@ -1,12 +1,17 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.data.file.ColumnRanges;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
-import io.fedcat.stores.ColumnRanges;
-import io.fedcat.stores.DataFile;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.iceberg.metadata.DecodedManifest;
+import io.fedcat.stores.iceberg.metadata.Listing;
+import io.fedcat.stores.iceberg.metadata.ManifestCache;
+import io.fedcat.stores.iceberg.metadata.Ranges;
+import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
+import io.fedcat.stores.parquet.FileField;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,14 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.stores.FileInventory;
-import io.fedcat.stores.Location;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
+import io.fedcat.stores.iceberg.upkeep.DataFileCensus;
+import io.fedcat.stores.iceberg.upkeep.FormerLocation;
+import io.fedcat.stores.location.Location;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

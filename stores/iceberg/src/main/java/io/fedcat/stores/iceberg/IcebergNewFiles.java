@@ -2,16 +2,18 @@ package io.fedcat.stores.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.NewFiles;
-import io.fedcat.stores.iceberg.parquet.Draft;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.iceberg.io.LocalFileIO;
+import io.fedcat.stores.iceberg.metadata.ReadBack;
+import io.fedcat.stores.parquet.Draft;
+import io.fedcat.stores.parquet.FileField;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

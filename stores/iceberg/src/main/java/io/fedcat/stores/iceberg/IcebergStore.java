@@ -1,5 +1,14 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.data.disk.Reserve;
+import io.fedcat.data.error.FencedException;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.ColumnRanges;
+import io.fedcat.data.file.Seal;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.RowLayout;
@@ -7,7 +16,6 @@ import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
-import io.fedcat.stores.ColumnRanges;
 import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileInventory;
@@ -16,16 +24,14 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.RescuedRows;
-import io.fedcat.stores.Seal;
 import io.fedcat.stores.SmallFiles;
-import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.attach.SumFiles;
 import io.fedcat.stores.attach.SumReader;
-import io.fedcat.stores.cache.CacheDirectory;
-import io.fedcat.stores.cache.MovingFile;
+import io.fedcat.stores.cached.CacheDirectory;
+import io.fedcat.stores.cached.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
@@ -33,26 +39,51 @@ import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SavedEdits;
-import io.fedcat.stores.disk.Reserve;
-import io.fedcat.stores.error.FencedException;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
-import io.fedcat.stores.iceberg.parquet.AttachedFile;
-import io.fedcat.stores.iceberg.parquet.CheckedFile;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.FooterCheck;
-import io.fedcat.stores.iceberg.parquet.LiveCopyWriter;
-import io.fedcat.stores.iceberg.parquet.LocalCopies;
-import io.fedcat.stores.iceberg.parquet.OriginReader;
-import io.fedcat.stores.iceberg.parquet.OwnFooter;
-import io.fedcat.stores.iceberg.parquet.ParquetReader;
-import io.fedcat.stores.iceberg.parquet.ParquetWriter;
-import io.fedcat.stores.iceberg.parquet.Seals;
-import io.fedcat.stores.iceberg.parquet.SignedFileIO;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.iceberg.attached.AttachedFiles;
+import io.fedcat.stores.iceberg.attached.AttachedSnapshot;
+import io.fedcat.stores.iceberg.attached.Inspection;
+import io.fedcat.stores.iceberg.attached.OwnersDeletes;
+import io.fedcat.stores.iceberg.attached.SnapshotSums;
+import io.fedcat.stores.iceberg.cache.IcebergCache;
+import io.fedcat.stores.iceberg.io.ConfinedFileIO;
+import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.iceberg.io.LocalFileIO;
+import io.fedcat.stores.iceberg.io.ReachedFile;
+import io.fedcat.stores.iceberg.metadata.DeadEnd;
+import io.fedcat.stores.iceberg.metadata.Listing;
+import io.fedcat.stores.iceberg.metadata.ManifestCache;
+import io.fedcat.stores.iceberg.metadata.NextSnapshot;
+import io.fedcat.stores.iceberg.metadata.Ranges;
+import io.fedcat.stores.iceberg.metadata.ReadBack;
+import io.fedcat.stores.iceberg.metadata.Schemas;
+import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
+import io.fedcat.stores.iceberg.upkeep.Confirmations;
+import io.fedcat.stores.iceberg.upkeep.DataFileCensus;
+import io.fedcat.stores.iceberg.upkeep.EditNotes;
+import io.fedcat.stores.iceberg.upkeep.FileBoard;
+import io.fedcat.stores.iceberg.upkeep.FoldedNamesakes;
+import io.fedcat.stores.iceberg.upkeep.IcebergBadRecords;
+import io.fedcat.stores.iceberg.upkeep.IcebergDeadFiles;
+import io.fedcat.stores.iceberg.upkeep.IcebergNamePlates;
+import io.fedcat.stores.iceberg.upkeep.Orphans;
+import io.fedcat.stores.iceberg.upkeep.Remains;
+import io.fedcat.stores.iceberg.upkeep.RescuedFiles;
+import io.fedcat.stores.iceberg.upkeep.RestoreFence;
+import io.fedcat.stores.iceberg.upkeep.Takeovers;
+import io.fedcat.stores.location.Tenancy;
+import io.fedcat.stores.parquet.AttachedFile;
+import io.fedcat.stores.parquet.CheckedFile;
+import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.stores.parquet.LiveCopyWriter;
+import io.fedcat.stores.parquet.LocalCopies;
+import io.fedcat.stores.parquet.OriginReader;
+import io.fedcat.stores.parquet.OwnFooter;
+import io.fedcat.stores.parquet.ParquetReader;
+import io.fedcat.stores.parquet.ParquetWriter;
+import io.fedcat.stores.parquet.Seals;
+import io.fedcat.stores.parquet.SignedFileIO;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,7 +115,7 @@ import org.roaringbitmap.RoaringBitmap;
  * A file store that is an Iceberg table. A hand-off writes a manifest that belongs to no snapshot, so movers have
  * nothing to race for. A fold appends such manifests' files to the table, and any Iceberg reader can read the result.
  */
-final class IcebergStore implements FileStore {
+public final class IcebergStore implements FileStore {
 
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
@@ -135,7 +166,7 @@ final class IcebergStore implements FileStore {
             long token,
             Projection columns,
             Snapshot base,
-            List<io.fedcat.stores.DataFile> files,
+            List<io.fedcat.data.file.DataFile> files,
             List<DataFile> written) {
         StoredSnapshot stored = load(base);
         return attempt(
@@ -146,7 +177,7 @@ final class IcebergStore implements FileStore {
                         0));
     }
 
-    private List<DataFile> entriesOf(List<io.fedcat.stores.DataFile> files, StoredSnapshot stored) {
+    private List<DataFile> entriesOf(List<io.fedcat.data.file.DataFile> files, StoredSnapshot stored) {
         Set<String> paths = files.stream().map(file -> file.path()).collect(Collectors.toSet());
         return stored.listings().stream()
                 .flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream())
@@ -188,21 +219,21 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns, Projection read) {
+    public Stream<io.fedcat.data.file.DataFile> list(FileBounds bounds, Projection columns, Projection read) {
         return new FileListing(this, null, columns, read)
                 .files(bounds, any -> true)
                 .map(this::readable);
     }
 
     @Override
-    public Stream<io.fedcat.stores.DataFile> plan(
+    public Stream<io.fedcat.data.file.DataFile> plan(
             FileBounds bounds, Projection columns, Projection read, Predicate<ColumnRanges> mayMatch) {
         return new FileListing(this, manifests, columns, read)
                 .files(bounds, mayMatch)
                 .map(this::readable);
     }
 
-    private io.fedcat.stores.DataFile readable(io.fedcat.stores.DataFile file) {
+    private io.fedcat.data.file.DataFile readable(io.fedcat.data.file.DataFile file) {
         ConfinedFileIO.requireReadable(io, file.path());
         return file;
     }
@@ -273,50 +304,53 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public BatchReader batches(io.fedcat.stores.DataFile file, Projection columns) {
+    public BatchReader batches(io.fedcat.data.file.DataFile file, Projection columns) {
         requireLength(file);
         return ParquetReader.open(attachedFiles.ioFor(columns), file, columns);
     }
 
     @Override
-    public OriginRuns originsOf(io.fedcat.stores.DataFile file) {
+    public OriginRuns originsOf(io.fedcat.data.file.DataFile file) {
         return OriginReader.read(SignedFileIO.of(io, file), new LocalFileIO(), file);
     }
 
     @Override
     public Optional<LiveCopy> liveCopy(
-            io.fedcat.stores.DataFile local, Projection columns, RoaringBitmap dead, LongFunction<Optional<Path>> place)
+            io.fedcat.data.file.DataFile local,
+            Projection columns,
+            RoaringBitmap dead,
+            LongFunction<Optional<Path>> place)
             throws IOException {
         return LiveCopyWriter.write(
                 new LocalFileIO(), local, FileField.of(columns).subList(0, columns.size()), dead, place);
     }
 
     @Override
-    public FileAccess access(io.fedcat.stores.DataFile file, Projection columns) {
+    public FileAccess access(io.fedcat.data.file.DataFile file, Projection columns) {
         return attachedFiles.access(file, columns, () -> requireLength(file));
     }
 
     @Override
-    public boolean suitsOtherDecoders(io.fedcat.stores.DataFile file, Projection columns) {
+    public boolean suitsOtherDecoders(io.fedcat.data.file.DataFile file, Projection columns) {
         return attachedFiles.suitsOtherDecoders(file, columns, () -> requireLength(file));
     }
 
     @Override
-    public FileBytes open(io.fedcat.stores.DataFile file, Projection columns) {
+    public FileBytes open(io.fedcat.data.file.DataFile file, Projection columns) {
         requireLength(file);
         InputFile input = SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path());
         return input instanceof AttachedFile attached ? attached.open() : CheckedFile.open(input);
     }
 
     @Override
-    public void check(io.fedcat.stores.DataFile file, Projection columns) {
+    public void check(io.fedcat.data.file.DataFile file, Projection columns) {
         requireLength(file);
         InputFile input = SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path());
         CheckedFile.check(asPlanned(input, FileAccess.DIRECT), fieldsForEngines(columns));
     }
 
     @Override
-    public Optional<Seal> copy(io.fedcat.stores.DataFile file, Projection columns, Path into) {
+    public Optional<Seal> copy(io.fedcat.data.file.DataFile file, Projection columns, Path into) {
         List<FileField> fields = fieldsForEngines(columns);
         // A sound copy is not read again, and it may have been made for another table.
         ConfinedFileIO.requireReadable(io, file.path());
@@ -395,7 +429,7 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Snapshot dropDead(
-            long token, Projection columns, Snapshot base, List<io.fedcat.stores.DataFile> files, DeadSet dead) {
+            long token, Projection columns, Snapshot base, List<io.fedcat.data.file.DataFile> files, DeadSet dead) {
         admit(token);
         StoredSnapshot stored = load(base);
         List<DataFile> replaced = entriesOf(files, stored);
@@ -418,7 +452,7 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public RoaringBitmap ownersDeletes(Snapshot attached, io.fedcat.stores.DataFile file) {
+    public RoaringBitmap ownersDeletes(Snapshot attached, io.fedcat.data.file.DataFile file) {
         return new OwnersDeletes(io, layout, manifests, attachedFiles, attached).of(file);
     }
 
@@ -524,8 +558,8 @@ final class IcebergStore implements FileStore {
                 "read a file of", () -> ParquetReader.open(io, whole(path, input), FileField.withOrigin(List.of())));
     }
 
-    private static io.fedcat.stores.DataFile whole(String path, InputFile input) {
-        return new io.fedcat.stores.DataFile(path, OwnFooter.of(input).rows(), input.getLength(), Map.of());
+    private static io.fedcat.data.file.DataFile whole(String path, InputFile input) {
+        return new io.fedcat.data.file.DataFile(path, OwnFooter.of(input).rows(), input.getLength(), Map.of());
     }
 
     @Override
@@ -671,19 +705,19 @@ final class IcebergStore implements FileStore {
         return cache;
     }
 
-    SupportsPrefixOperations io() {
+    public SupportsPrefixOperations io() {
         return io;
     }
 
-    Layout layout() {
+    public Layout layout() {
         return layout;
     }
 
-    AttachedFiles attachedFiles() {
+    public AttachedFiles attachedFiles() {
         return attachedFiles;
     }
 
-    IcebergCache icebergCache() {
+    public IcebergCache icebergCache() {
         return cache;
     }
 
@@ -740,7 +774,7 @@ final class IcebergStore implements FileStore {
     }
 
     /** Nothing vouches for an attached file as a whole. Its length shows at least that it was not cut short, or replaced by another. */
-    private void requireLength(io.fedcat.stores.DataFile file) {
+    private void requireLength(io.fedcat.data.file.DataFile file) {
         if (layout.isOwn(file.path())) {
             return;
         }

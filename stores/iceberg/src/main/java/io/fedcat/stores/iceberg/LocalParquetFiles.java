@@ -1,16 +1,17 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.ParquetFiles;
-import io.fedcat.stores.iceberg.parquet.AnyParquetFile;
-import io.fedcat.stores.iceberg.parquet.AnyRowGroups;
-import io.fedcat.stores.iceberg.parquet.Draft;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.ParquetWriter;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.iceberg.io.LocalFileIO;
+import io.fedcat.stores.parquet.AnyParquetFile;
+import io.fedcat.stores.parquet.AnyRowGroups;
+import io.fedcat.stores.parquet.Draft;
+import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.ParquetWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

@@ -1,8 +1,10 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.IcebergTypes;
-import io.fedcat.stores.iceberg.parquet.Misreadings;
+import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.iceberg.metadata.Listing;
+import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.IcebergTypes;
+import io.fedcat.stores.parquet.Misreadings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +20,8 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.types.Type.TypeID;
 
 /** Finds the files of one store in which a stock engine would lose rows. It reads a footer once for as long as the file is listed. */
-final class MisreadFiles {
-    record Misread(DataFile file, String reason) {}
+public final class MisreadFiles {
+    public record Misread(DataFile file, String reason) {}
 
     /** @param mayBeOutdated unless its entry and the schemas rule that out */
     private record Entry(DataFile file, boolean mayBeOutdated) {}
@@ -34,12 +36,12 @@ final class MisreadFiles {
     /** By manifest, one of its files that is not. */
     private final Map<String, Misread> unsound = new HashMap<>();
 
-    MisreadFiles(Layout layout) {
+    public MisreadFiles(Layout layout) {
         this(layout, columns -> List.of());
     }
 
     /** @param requiredOf gives those scalars of the columns that a file must have in their very types, for PyIceberg or Polars */
-    MisreadFiles(Layout layout, UnaryOperator<List<FileField>> requiredOf) {
+    public MisreadFiles(Layout layout, UnaryOperator<List<FileField>> requiredOf) {
         this.requiredOf = requiredOf;
         this.layout = layout;
     }
@@ -48,7 +50,7 @@ final class MisreadFiles {
      * @param written every schema that the files may have been written under. An attached table's are not known.
      * @param own whether fedcat wrote the files
      */
-    synchronized Optional<Misread> first(
+    public synchronized Optional<Misread> first(
             FileIO io, List<Listing> listings, List<FileField> columns, List<Schema> written, boolean own) {
         List<FileField> fields = columns.stream()
                 .filter(field -> Misreadings.canOccurIn(field.type().kind(), !own || wasInt(field, written)))
@@ -112,7 +114,7 @@ final class MisreadFiles {
                 .anyMatch(type -> type != null && !type.equals(IcebergTypes.of(field.type())));
     }
 
-    static boolean wasInt(FileField field, List<Schema> written) {
+    public static boolean wasInt(FileField field, List<Schema> written) {
         return written.stream()
                 .map(schema -> schema.findType(field.id()))
                 .anyMatch(type -> type != null && type.typeId() == TypeID.INTEGER);

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.Outage;
+import io.fedcat.stores.iceberg.io.ReachedFile;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Supplier;

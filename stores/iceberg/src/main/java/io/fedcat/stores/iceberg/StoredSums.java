@@ -1,9 +1,12 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.attach.SumFiles;
 import io.fedcat.stores.attach.SumList;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.iceberg.metadata.MetadataChecksum;
+import io.fedcat.stores.iceberg.upkeep.RestoreFence;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

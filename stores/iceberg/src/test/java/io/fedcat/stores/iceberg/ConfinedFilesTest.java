@@ -3,8 +3,10 @@ package io.fedcat.stores.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.stores.Location;
-import io.fedcat.stores.disk.Disk;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.stores.iceberg.io.ConfinedFileIO;
+import io.fedcat.stores.iceberg.io.LocalFileIO;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

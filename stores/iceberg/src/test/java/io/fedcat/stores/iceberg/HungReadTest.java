@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.stores.iceberg.metadata.ManifestCache;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

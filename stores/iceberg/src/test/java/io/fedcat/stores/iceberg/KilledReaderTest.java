@@ -2,8 +2,8 @@ package io.fedcat.stores.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.disk.TemporaryDirectories;
 import io.fedcat.stores.contract.ChildProcess;
-import io.fedcat.stores.disk.TemporaryDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

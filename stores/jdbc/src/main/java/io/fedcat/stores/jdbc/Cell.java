@@ -2,15 +2,15 @@ package io.fedcat.stores.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BytesColumn;
+import io.fedcat.data.row.NumberColumn;
+import io.fedcat.data.row.Values;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.jdbc.sql.RowSink;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BytesColumn;
-import io.fedcat.stores.row.NumberColumn;
-import io.fedcat.stores.row.Values;
 import java.util.Arrays;
 import java.util.Objects;
 

@@ -1,7 +1,7 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.stores.Revision;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.jdbc.sql.Condition;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.Field;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Kind;
-import io.fedcat.stores.row.Projection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

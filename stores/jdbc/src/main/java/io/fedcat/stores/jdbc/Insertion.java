@@ -2,9 +2,9 @@ package io.fedcat.stores.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.HeapSize;
 import io.fedcat.stores.jdbc.sql.RowSink;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.HeapSize;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;

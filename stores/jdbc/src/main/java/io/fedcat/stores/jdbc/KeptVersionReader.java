@@ -1,11 +1,11 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.HeapSize;
+import io.fedcat.data.row.Origin;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.KeptRows;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.HeapSize;
-import io.fedcat.stores.row.Origin;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.sql.Types;

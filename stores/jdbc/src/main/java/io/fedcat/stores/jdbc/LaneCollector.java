@@ -1,9 +1,9 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.error.NoRoomException;
+import io.fedcat.data.error.NoRoomException;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.location.Tenancy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicBoolean;

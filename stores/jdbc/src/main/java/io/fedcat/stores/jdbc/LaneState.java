@@ -1,9 +1,9 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.FencedException;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.error.FencedException;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;

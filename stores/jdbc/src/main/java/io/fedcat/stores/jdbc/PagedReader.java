@@ -1,12 +1,12 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.HeapSize;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.HeapSize;
-import io.fedcat.stores.row.Projection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,13 +1,13 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.Location;
 import io.fedcat.stores.RowStore;
-import io.fedcat.stores.StoreMarker;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.jdbc.postgres.MarkerSchema;
 import io.fedcat.stores.jdbc.postgres.PostgresDatabase;
 import io.fedcat.stores.jdbc.postgres.PostgresDialect;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.StoreMarker;
+import io.fedcat.stores.location.Tenancy;
 import java.util.Optional;
 
 /** Opens the row store at {@code postgresql://HOST:PORT/DATABASE}. */

@@ -1,7 +1,7 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.error.MissingDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.data.row.BatchMemory;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -1,12 +1,12 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowLength;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowLength;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package io.fedcat.stores.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.jdbc.sql.RowSink;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.Projection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,7 @@ final class RowEncoder {
     /**
      * As {@link #add}, but a row that may be too large is sent by itself.
      *
-     * @throws io.fedcat.stores.error.MisfitException if it is
+     * @throws io.fedcat.data.error.MisfitException if it is
      */
     void addCarefully(Batch batch, int row, int lane, long position, Transaction sql) throws SQLException {
         load(batch, row);

@@ -1,13 +1,13 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.Location;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.stores.RowStore;
-import io.fedcat.stores.StoreMarker;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.jdbc.sqlite.SqliteDatabase;
 import io.fedcat.stores.jdbc.sqlite.SqliteDialect;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.StoreMarker;
+import io.fedcat.stores.location.Tenancy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Optional;

@@ -1,20 +1,20 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore.LastWrite;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.LaneState.Held;
 import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.jdbc.sql.Parts;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Iterator;

@@ -1,11 +1,11 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.error.MisfitException;
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.Values;
 import io.fedcat.stores.jdbc.sql.Dialect;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.HeapSize;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.jdbc.sql.Parts;
 import io.fedcat.stores.jdbc.sql.RowSink;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.HeapSize;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -1,19 +1,19 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.error.DamagedRecordException;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.HeapSize;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.OriginRun;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.RowLength;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
 import io.fedcat.stores.LaneStore;
-import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Parts;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.HeapSize;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.OriginRun;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowLength;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.row.Batch;
+import io.fedcat.data.row.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -3,6 +3,8 @@ package io.fedcat.stores.jdbc;
 import static io.fedcat.stores.contract.RowStoreContract.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.error.FencedException;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Revision;
@@ -11,8 +13,6 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.FencedException;
-import io.fedcat.stores.row.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

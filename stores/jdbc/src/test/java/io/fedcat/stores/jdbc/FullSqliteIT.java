@@ -3,6 +3,8 @@ package io.fedcat.stores.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -11,8 +13,6 @@ import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.contract.SmallDisk;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Row;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -1,12 +1,12 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

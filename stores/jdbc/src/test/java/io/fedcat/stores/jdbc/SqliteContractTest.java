@@ -2,11 +2,11 @@ package io.fedcat.stores.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static io.fedcat.stores.contract.RowStoreContract.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.local.Patience;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.model.change.LaneRange;
@@ -13,7 +14,6 @@ import io.fedcat.stores.RowStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.OutOfReachException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

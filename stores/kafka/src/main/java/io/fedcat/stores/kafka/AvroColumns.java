@@ -1,15 +1,15 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BytesColumn;
+import io.fedcat.data.row.ConnectSchemas;
+import io.fedcat.data.row.ConnectSchemas.Meaning;
+import io.fedcat.data.row.Encoded;
+import io.fedcat.data.row.NumberColumn;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.LogField.Format;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BytesColumn;
-import io.fedcat.stores.row.ConnectSchemas;
-import io.fedcat.stores.row.ConnectSchemas.Meaning;
-import io.fedcat.stores.row.Encoded;
-import io.fedcat.stores.row.NumberColumn;
-import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;

@@ -2,7 +2,7 @@ package io.fedcat.stores.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.stores.row.StatedFields;
+import io.fedcat.data.row.StatedFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.error.UnreadableRecordException;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.ChangeRecords;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.StatedFields;
 import io.fedcat.model.table.LogField;
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.error.UnreadableRecordException;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.ChangeRecords;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.StatedFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,8 +1,8 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.row.Values;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.Values;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;

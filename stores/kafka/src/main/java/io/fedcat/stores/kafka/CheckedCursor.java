@@ -1,9 +1,9 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.error.UnreadableRecordException;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.error.UnreadableRecordException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

@@ -1,10 +1,10 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.Address;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.Outage;
 import io.fedcat.stores.StoreAnswers;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.location.Address;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

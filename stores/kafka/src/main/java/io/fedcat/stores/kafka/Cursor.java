@@ -1,8 +1,8 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.error.UnreadableRecordException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;

@@ -1,12 +1,12 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.Encoded;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.model.table.LogField.Part;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.Encoded;
-import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

@@ -1,12 +1,12 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.Address;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.ExistingLog;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.location.Address;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import io.fedcat.stores.propose.LogSample;
 import java.util.Optional;
 import java.util.function.BiFunction;

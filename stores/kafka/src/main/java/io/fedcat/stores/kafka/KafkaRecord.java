@@ -1,6 +1,6 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.bad.RawRecord;
+import io.fedcat.data.row.RawRecord;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

@@ -2,10 +2,10 @@ package io.fedcat.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.Values;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.Values;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -34,7 +34,7 @@ import com.google.type.PhoneNumberProto;
 import com.google.type.PostalAddressProto;
 import com.google.type.QuaternionProto;
 import com.google.type.TimeOfDayProto;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.error.SchemaAwaitedException;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.error.UnreadableRecordException;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.error.SchemaAwaitedException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.error.UnreadableRecordException;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Arrays;

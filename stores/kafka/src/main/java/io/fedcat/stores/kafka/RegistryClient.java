@@ -3,10 +3,10 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;

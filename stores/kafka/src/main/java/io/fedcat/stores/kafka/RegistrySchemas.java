@@ -2,8 +2,8 @@ package io.fedcat.stores.kafka;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.Descriptors.FileDescriptor;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.codec.Omittable;
-import io.fedcat.stores.error.StoreException;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.util.HashMap;

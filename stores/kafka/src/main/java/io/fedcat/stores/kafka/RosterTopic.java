@@ -1,6 +1,6 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import java.util.Collection;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.fedcat.stores.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package io.fedcat.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.error.UnreadableRecordException;
+import io.fedcat.data.row.RawRecord;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.bad.RawRecord;
-import io.fedcat.stores.error.UnreadableRecordException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

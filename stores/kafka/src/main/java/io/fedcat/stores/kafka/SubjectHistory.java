@@ -1,6 +1,6 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.kafka.BrokerConnections.Batch;
 import io.fedcat.stores.kafka.BrokerConnections.Leader;
 import io.fedcat.stores.kafka.BrokerConnections.Wanted;

@@ -2,9 +2,9 @@ package io.fedcat.stores.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.error.UnreadableRecordException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.LaneStore;
-import io.fedcat.stores.error.UnreadableRecordException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

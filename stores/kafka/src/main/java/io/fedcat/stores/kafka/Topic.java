@@ -3,9 +3,9 @@ package io.fedcat.stores.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

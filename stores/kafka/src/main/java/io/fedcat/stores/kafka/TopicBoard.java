@@ -3,8 +3,8 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.kafka.BrokerConnections.Leader;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.Address;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.stores.location.Address;
 import java.util.Set;
 
 /**

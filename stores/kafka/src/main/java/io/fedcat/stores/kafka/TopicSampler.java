@@ -3,13 +3,13 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.CodedInputStream;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Stamp;
 import io.fedcat.model.Limits;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.propose.JsonShapes;
 import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.propose.Shape;
-import io.fedcat.stores.row.Stamp;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

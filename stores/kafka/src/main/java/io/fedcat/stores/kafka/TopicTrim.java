@@ -1,8 +1,8 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.UnreadableRecordException;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.UnreadableRecordException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

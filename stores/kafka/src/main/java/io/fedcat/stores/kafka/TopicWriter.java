@@ -1,7 +1,7 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.LogWriter;
-import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.SchemaAwaitedException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.SchemaAwaitedException;
+import io.fedcat.data.error.StoreException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;

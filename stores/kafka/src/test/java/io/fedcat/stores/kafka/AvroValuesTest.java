@@ -3,6 +3,8 @@ package io.fedcat.stores.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
@@ -11,8 +13,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.row.Projection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

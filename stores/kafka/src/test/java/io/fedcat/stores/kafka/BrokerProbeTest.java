@@ -3,9 +3,9 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.stores.Address;
-import io.fedcat.stores.Location;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.stores.location.Address;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.fedcat.data.error.NarrowColumnException;
+import io.fedcat.data.error.UnreadableRecordException;
+import io.fedcat.data.row.Batch;
 import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.NarrowColumnException;
-import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.propose.FieldWatch;
-import io.fedcat.stores.row.Batch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -3,8 +3,8 @@ package io.fedcat.stores.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.row.Values;
+import io.fedcat.data.error.MisfitException;
+import io.fedcat.data.row.Values;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import io.fedcat.stores.Address;
-import io.fedcat.stores.Location;
+import io.fedcat.stores.location.Address;
+import io.fedcat.stores.location.Location;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

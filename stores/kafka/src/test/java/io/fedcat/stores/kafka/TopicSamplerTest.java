@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.propose.Proposal;
-import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.fedcat.stores.log;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import java.nio.file.FileSystemException;
 import java.util.Collection;

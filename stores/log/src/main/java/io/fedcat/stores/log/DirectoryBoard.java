@@ -1,8 +1,8 @@
 package io.fedcat.stores.log;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.DiskFiles;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.DiskFiles;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

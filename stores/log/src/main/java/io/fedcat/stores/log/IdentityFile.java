@@ -1,9 +1,9 @@
 package io.fedcat.stores.log;
 
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.DiskFiles;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.SourceSpec;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.DiskFiles;
-import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,10 +1,10 @@
 package io.fedcat.stores.log;
 
-import io.fedcat.stores.Location;
+import io.fedcat.data.disk.Disk;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import java.util.Optional;
 
 /** Opens the log in a directory of the local disk. */

@@ -1,7 +1,7 @@
 package io.fedcat.stores.log;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.LogWriter;
-import io.fedcat.stores.error.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

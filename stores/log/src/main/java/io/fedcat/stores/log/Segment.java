@@ -1,6 +1,6 @@
 package io.fedcat.stores.log;
 
-import io.fedcat.stores.disk.DiskFiles;
+import io.fedcat.data.disk.DiskFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -2,10 +2,10 @@ package io.fedcat.stores.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.codec.Json;
-import io.fedcat.stores.Location;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

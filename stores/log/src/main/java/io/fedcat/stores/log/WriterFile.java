@@ -1,9 +1,9 @@
 package io.fedcat.stores.log;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.DiskFiles;
-import io.fedcat.stores.error.FencedException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.DiskFiles;
+import io.fedcat.data.error.FencedException;
+import io.fedcat.data.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;

@@ -3,14 +3,14 @@ package io.fedcat.stores.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.location.AllowedLocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.row.Row;
+import io.fedcat.stores.location.Tenancy;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

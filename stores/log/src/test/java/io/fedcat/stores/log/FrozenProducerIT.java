@@ -3,13 +3,13 @@ package io.fedcat.stores.log;
 import static io.fedcat.stores.contract.LogStoreContract.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.row.Row;
+import io.fedcat.stores.location.Tenancy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

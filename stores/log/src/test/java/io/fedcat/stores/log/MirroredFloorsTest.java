@@ -2,16 +2,16 @@ package io.fedcat.stores.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.disk.Disk;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Location;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.MirroredFloors;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -2,7 +2,7 @@ package io.fedcat.engines.flight.arrow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.stores.row.Values;
+import io.fedcat.data.row.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

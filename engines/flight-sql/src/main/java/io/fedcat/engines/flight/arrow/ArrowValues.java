@@ -3,8 +3,8 @@ package io.fedcat.engines.flight.arrow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.data.row.Values;
 import io.fedcat.model.codec.Json;
-import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;

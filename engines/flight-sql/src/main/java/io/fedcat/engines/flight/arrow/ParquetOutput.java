@@ -1,7 +1,7 @@
 package io.fedcat.engines.flight.arrow;
 
+import io.fedcat.data.disk.Disk;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
-import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.fedcat.engines.flight.runner;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.engines.flight.link.Access;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

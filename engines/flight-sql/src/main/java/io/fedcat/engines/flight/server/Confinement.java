@@ -2,8 +2,8 @@ package io.fedcat.engines.flight.server;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.engines.flight.walls.Walls;
-import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.location.AllowedLocations;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

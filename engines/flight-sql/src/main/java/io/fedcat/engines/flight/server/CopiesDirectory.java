@@ -1,8 +1,8 @@
 package io.fedcat.engines.flight.server;
 
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.TemporaryDirectories;
 import io.fedcat.engines.duckdb.CopySharing;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.TemporaryDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.fedcat.engines.flight.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.fedcat.stores.disk.ClassArchive;
+import io.fedcat.data.disk.ClassArchive;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

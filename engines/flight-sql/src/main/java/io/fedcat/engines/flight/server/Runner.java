@@ -3,12 +3,12 @@ package io.fedcat.engines.flight.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.TemporaryDirectories;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Heartbeat;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.walls.View;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.TemporaryDirectories;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;

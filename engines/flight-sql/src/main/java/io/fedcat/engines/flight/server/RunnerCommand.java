@@ -2,6 +2,7 @@ package io.fedcat.engines.flight.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.NestedHeap;
 import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Setup;
@@ -9,7 +10,6 @@ import io.fedcat.engines.flight.runner.Environment;
 import io.fedcat.engines.flight.runner.RunnerMain;
 import io.fedcat.engines.flight.walls.View;
 import io.fedcat.engines.flight.walls.Walls;
-import io.fedcat.stores.row.NestedHeap;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;

@@ -1,10 +1,10 @@
 package io.fedcat.engines.spark.read;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.file.DataFile;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.DataFile;
-import io.fedcat.stores.error.MissingDataException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;

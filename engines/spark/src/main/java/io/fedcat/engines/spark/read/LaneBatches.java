@@ -1,10 +1,10 @@
 package io.fedcat.engines.spark.read;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BatchMemory;
+import io.fedcat.data.row.BatchReader;
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;

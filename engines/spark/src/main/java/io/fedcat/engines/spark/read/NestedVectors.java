@@ -1,9 +1,9 @@
 package io.fedcat.engines.spark.read;
 
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.NestedColumn;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.NestedColumn;
 import java.util.List;
 import org.apache.spark.sql.execution.vectorized.WritableColumnVector;
 import org.apache.spark.sql.types.DataType;

@@ -3,11 +3,11 @@ package io.fedcat.engines.spark.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BytesColumn;
+import io.fedcat.data.row.NumberColumn;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BytesColumn;
-import io.fedcat.stores.row.NumberColumn;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalTime;

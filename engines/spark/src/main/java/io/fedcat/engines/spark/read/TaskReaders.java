@@ -2,13 +2,13 @@ package io.fedcat.engines.spark.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.splits.MaskedFile;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.splits.Wire;
-import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.location.AllowedLocations;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;

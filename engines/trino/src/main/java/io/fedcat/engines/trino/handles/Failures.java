@@ -1,7 +1,7 @@
 package io.fedcat.engines.trino.handles;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.stores.error.StoreException;
 import io.trino.spi.ErrorCode;
 import io.trino.spi.ErrorCodeSupplier;
 import io.trino.spi.ErrorType;

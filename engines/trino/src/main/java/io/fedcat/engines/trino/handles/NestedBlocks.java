@@ -1,9 +1,9 @@
 package io.fedcat.engines.trino.handles;
 
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.NestedColumn;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.NestedColumn;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.MapBlockBuilder;

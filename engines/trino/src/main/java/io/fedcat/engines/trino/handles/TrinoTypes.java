@@ -2,10 +2,10 @@ package io.fedcat.engines.trino.handles;
 
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BytesColumn;
+import io.fedcat.data.row.NumberColumn;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BytesColumn;
-import io.fedcat.stores.row.NumberColumn;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;

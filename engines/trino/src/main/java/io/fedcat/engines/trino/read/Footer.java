@@ -2,6 +2,7 @@ package io.fedcat.engines.trino.read;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.trino.handles.ColumnRef;
@@ -10,7 +11,6 @@ import io.fedcat.engines.trino.handles.SplitHandle;
 import io.fedcat.engines.trino.handles.TrinoTypes;
 import io.fedcat.model.schema.Column;
 import io.fedcat.stores.Conversion;
-import io.fedcat.stores.error.MissingDataException;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.parquet.metadata.ParquetMetadata;

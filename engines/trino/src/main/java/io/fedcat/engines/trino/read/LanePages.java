@@ -1,11 +1,11 @@
 package io.fedcat.engines.trino.read;
 
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.TrinoTypes;
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchColumn;
-import io.fedcat.stores.row.BatchReader;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.BlockBuilder;

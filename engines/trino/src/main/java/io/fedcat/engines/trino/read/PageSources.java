@@ -1,5 +1,6 @@
 package io.fedcat.engines.trino.read;
 
+import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.trino.handles.ColumnRef;
@@ -7,7 +8,6 @@ import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.ScanHandle;
 import io.fedcat.engines.trino.handles.SplitHandle;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.BatchReader;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.ConnectorPageSourceProvider;

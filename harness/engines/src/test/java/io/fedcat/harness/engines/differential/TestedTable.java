@@ -30,7 +30,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.parquet.IcebergTypes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.live;
 
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -8,7 +9,6 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;

@@ -1,5 +1,8 @@
 package io.fedcat.harness.queries.scans;
 
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
@@ -13,9 +16,6 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.turn.Turn;

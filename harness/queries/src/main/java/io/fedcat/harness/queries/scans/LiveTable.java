@@ -1,5 +1,9 @@
 package io.fedcat.harness.queries.scans;
 
+import io.fedcat.data.row.JsonRecords;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
 import io.fedcat.harness.queries.Testbed;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -8,10 +12,6 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.row.JsonRecords;
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.collect.Trimming;

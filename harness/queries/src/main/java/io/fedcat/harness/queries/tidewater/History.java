@@ -1,7 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.data.row.Origin;
 import io.fedcat.model.Limits;
-import io.fedcat.stores.row.Origin;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,5 +1,10 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
@@ -17,16 +22,11 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogTail;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

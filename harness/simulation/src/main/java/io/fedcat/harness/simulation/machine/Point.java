@@ -1,6 +1,6 @@
 package io.fedcat.harness.simulation.machine;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
@@ -19,12 +19,12 @@ public enum Point {
     /** Where a worker says that it has decided or staged something, and is about to act on it. Faults do most harm here. */
     BRINK;
 
-    private static final Pattern USER_OF_STORES =
-            Pattern.compile("io/fedcat/(workers/|engines/|cli/|stores/(cache/|hold/|Stores)).*");
+    private static final Pattern USER_OF_STORES = Pattern.compile(
+            "io/fedcat/(workers/|recovery/|scan/|engines/(?!rest/export/)|cli/|stores/(core/cache/|cached/|hold/|Stores)).*");
     private static final Pattern CLIENT = Pattern.compile("io/fedcat/client/(FedcatClient|HeldClaim|ClusterAdmin)");
     private static final Pattern STORE_INTERFACE =
             Pattern.compile("io/fedcat/stores/(\\w*Store|LogWriter|(\\w+/)*(\\w*Board|CacheDirectory))");
-    private static final Pattern DISK_CALL = Pattern.compile("io/fedcat/stores/disk/Disk(Files)?\\."
+    private static final Pattern DISK_CALL = Pattern.compile("io/fedcat/data/disk/Disk(Files)?\\."
             + "(list|sync|create|delete|move|write|newOutputStream)\\w*|java/nio/channels/FileChannel\\.(write|force)");
 
     /** The kind of point that a call is, if any. Classes go by their internal names. */
@@ -39,7 +39,7 @@ public enum Point {
                 return STORE;
             }
         }
-        if (!caller.startsWith("io/fedcat/") || caller.startsWith("io/fedcat/stores/disk/")) {
+        if (!caller.startsWith("io/fedcat/") || caller.startsWith("io/fedcat/data/disk/")) {
             return null;
         }
         if (owner.equals("java/sql/Connection") && name.equals("commit")) {

@@ -1,6 +1,6 @@
 package io.fedcat.harness.simulation.model;
 
-import io.fedcat.stores.row.Values;
+import io.fedcat.data.row.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

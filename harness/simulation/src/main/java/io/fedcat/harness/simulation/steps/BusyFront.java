@@ -1,10 +1,10 @@
 package io.fedcat.harness.simulation.steps;
 
 import io.fedcat.client.PinnedCut;
+import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.harness.simulation.world.Job;
 import io.fedcat.harness.simulation.world.StockEngine;
 import io.fedcat.harness.simulation.world.World;
-import io.fedcat.stores.iceberg.SnapshotExporter;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

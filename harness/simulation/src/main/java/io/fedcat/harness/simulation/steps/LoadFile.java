@@ -2,10 +2,10 @@ package io.fedcat.harness.simulation.steps;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.data.row.Values;
 import io.fedcat.harness.simulation.model.NewRows;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.row.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.fedcat.harness.simulation.model.Corrections;
 import io.fedcat.harness.simulation.world.Reading;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.cache.CacheCollector;
+import io.fedcat.stores.core.cache.CacheCollector;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Corrector;

@@ -10,7 +10,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.server.raft.RestoreChoices;
-import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.location.Tenancy;
 import io.fedcat.workers.turn.Turn;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package io.fedcat.harness.simulation.steps;
 
 import io.fedcat.client.Blocking;
 import io.fedcat.client.PinnedCut;
+import io.fedcat.data.row.Row;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Violation;
 import io.fedcat.harness.simulation.world.Job;
@@ -9,7 +10,6 @@ import io.fedcat.harness.simulation.world.World;
 import io.fedcat.local.Directories;
 import io.fedcat.local.memory.MemoryCatalog;
 import io.fedcat.server.raft.RestoreChoices;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import java.io.IOException;

@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.cli.Fedcat;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.error.FencedException;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.harness.simulation.machine.Machine;
 import io.fedcat.harness.simulation.machine.Point;
 import io.fedcat.harness.simulation.machine.SimulatedProcess;
 import io.fedcat.harness.simulation.model.Violation;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.FencedException;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;

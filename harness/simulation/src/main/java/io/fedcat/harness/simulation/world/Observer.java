@@ -2,6 +2,7 @@ package io.fedcat.harness.simulation.world;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
+import io.fedcat.data.row.Row;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.harness.simulation.machine.SimulatedProcess;
 import io.fedcat.harness.simulation.model.Sighting;
@@ -9,7 +10,6 @@ import io.fedcat.harness.simulation.model.Violation;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Row;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -1,5 +1,9 @@
 package io.fedcat.harness.simulation.world;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Sighting;
@@ -7,15 +11,11 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.CachedFile;
-import io.fedcat.stores.cache.Cover;
-import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.cached.CachedFile;
+import io.fedcat.stores.core.cache.Cover;
+import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

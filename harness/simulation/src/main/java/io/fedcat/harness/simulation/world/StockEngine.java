@@ -1,19 +1,19 @@
 package io.fedcat.harness.simulation.world;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Sighting;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.TableCache;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.ParquetReader;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.core.cache.TableCache;
+import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.ParquetReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,7 @@
 package io.fedcat.harness.torture.scenario;
 
 import io.fedcat.client.FedcatClient;
-import io.fedcat.engines.restore.Quarantine;
-import io.fedcat.engines.restore.StoreCheck;
-import io.fedcat.engines.verify.Finding;
-import io.fedcat.engines.verify.Verification;
-import io.fedcat.engines.verify.Verifier;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.harness.torture.faults.Progress;
 import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.history.Event.Demand;
@@ -16,8 +12,12 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.recovery.restore.Quarantine;
+import io.fedcat.recovery.restore.StoreCheck;
+import io.fedcat.scan.verify.Finding;
+import io.fedcat.scan.verify.Verification;
+import io.fedcat.scan.verify.Verifier;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.ingest.Ingester;

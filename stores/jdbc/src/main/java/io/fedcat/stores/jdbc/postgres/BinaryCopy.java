@@ -3,9 +3,9 @@ package io.fedcat.stores.jdbc.postgres;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.data.row.BatchMemory;
 import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.jdbc.sql.RowSink;
-import io.fedcat.stores.row.BatchMemory;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

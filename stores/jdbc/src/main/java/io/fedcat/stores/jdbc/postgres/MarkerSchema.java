@@ -1,10 +1,10 @@
 package io.fedcat.stores.jdbc.postgres;
 
-import io.fedcat.stores.Address;
-import io.fedcat.stores.Location;
-import io.fedcat.stores.StoreMarker;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.jdbc.sql.Database;
+import io.fedcat.stores.location.Address;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.StoreMarker;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.fedcat.stores.jdbc.postgres;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.Limits;
-import io.fedcat.stores.Address;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.OutOfReachException;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
+import io.fedcat.stores.location.Address;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;

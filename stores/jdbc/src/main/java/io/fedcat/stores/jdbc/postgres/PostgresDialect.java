@@ -1,7 +1,7 @@
 package io.fedcat.stores.jdbc.postgres;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;

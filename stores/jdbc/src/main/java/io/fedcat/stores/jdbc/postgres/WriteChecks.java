@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.postgres;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

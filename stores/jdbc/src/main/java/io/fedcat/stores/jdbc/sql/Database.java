@@ -29,7 +29,7 @@ public interface Database extends AutoCloseable {
     /**
      * Sees the lane as it was at one moment.
      *
-     * @throws io.fedcat.stores.error.MissingDataException if it does not exist
+     * @throws io.fedcat.data.error.MissingDataException if it does not exist
      */
     <T> T read(int lane, Query<T> query);
 

@@ -1,9 +1,9 @@
 package io.fedcat.stores.jdbc.sqlite;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.NoRoomException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.NoRoomException;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database.Query;
 import io.fedcat.stores.jdbc.sql.Database.Update;
 import java.io.IOException;

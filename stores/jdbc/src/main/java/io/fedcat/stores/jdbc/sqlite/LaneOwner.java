@@ -2,7 +2,7 @@ package io.fedcat.stores.jdbc.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.error.StoreException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

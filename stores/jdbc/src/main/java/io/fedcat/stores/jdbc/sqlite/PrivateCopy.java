@@ -1,7 +1,7 @@
 package io.fedcat.stores.jdbc.sqlite;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.DiskFiles;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.DiskFiles;
 import io.fedcat.stores.jdbc.sql.Database;
 import java.io.IOException;
 import java.io.InputStream;

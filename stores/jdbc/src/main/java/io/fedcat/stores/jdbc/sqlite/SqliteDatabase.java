@@ -2,9 +2,9 @@ package io.fedcat.stores.jdbc.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.Reserve;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.Reserve;
+import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import java.io.IOException;
 import java.nio.file.Path;

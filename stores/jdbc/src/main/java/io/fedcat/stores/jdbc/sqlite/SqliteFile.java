@@ -2,13 +2,13 @@ package io.fedcat.stores.jdbc.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.disk.DiskFiles;
-import io.fedcat.stores.disk.Reserve;
-import io.fedcat.stores.error.NoRoomException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.disk.DiskFiles;
+import io.fedcat.data.disk.Reserve;
+import io.fedcat.data.error.NoRoomException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.RowLength;
 import io.fedcat.stores.jdbc.sql.Database;
-import io.fedcat.stores.row.RowLength;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.data.disk.Disk;
+import io.fedcat.data.error.MissingDataException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,17 +3,17 @@ package io.fedcat.harness.torture.workload.rows;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.FedcatClient;
-import io.fedcat.engines.changes.ChangeCursor;
-import io.fedcat.engines.changes.Changes;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.harness.torture.history.Event.ChangesRead;
 import io.fedcat.harness.torture.history.Event.Sent;
 import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.TableName;
+import io.fedcat.scan.changes.ChangeCursor;
+import io.fedcat.scan.changes.Changes;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

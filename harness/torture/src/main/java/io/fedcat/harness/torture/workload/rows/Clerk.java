@@ -2,6 +2,8 @@ package io.fedcat.harness.torture.workload.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Row;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.SqlEngine;
@@ -15,8 +17,6 @@ import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.TableName;
 import io.fedcat.statements.Statements;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;

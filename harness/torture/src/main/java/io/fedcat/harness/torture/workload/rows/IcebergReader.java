@@ -1,5 +1,7 @@
 package io.fedcat.harness.torture.workload.rows;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.file.DataFile;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.torture.history.Call;
@@ -14,8 +16,6 @@ import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
-import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,6 +2,9 @@ package io.fedcat.harness.torture.workload.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.torture.history.Cargo;
@@ -14,9 +17,6 @@ import io.fedcat.harness.torture.workload.JavaClient;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.fedcat.harness.torture.workload.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.data.row.Row;
 import io.fedcat.engines.splits.Filter;
 import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.row.Row;
 import java.util.List;
 import java.util.Random;
 import org.apache.iceberg.expressions.Expression;

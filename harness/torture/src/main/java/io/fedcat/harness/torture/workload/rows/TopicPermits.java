@@ -2,7 +2,7 @@ package io.fedcat.harness.torture.workload.rows;
 
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Location;
+import io.fedcat.stores.location.Location;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Trimming;

@@ -1,0 +1,98 @@
+package io.fedcat.engines.rest.export;
+
+import io.fedcat.data.error.StoreException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/**
+ * A FileIO whose new files go to the store in the background, and are read from memory until then. Nobody knows their names yet, so a
+ * data file, its manifest, their list and the metadata may become durable in any order, and together cost one round trip.
+ */
+final class Uploads implements SupportsPrefixOperations {
+    private static final Executor THREADS = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "iceberg-upload");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final SupportsPrefixOperations io;
+    private final Map<String, byte[]> underWay = new ConcurrentHashMap<>();
+    private CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+
+    Uploads(SupportsPrefixOperations io) {
+        this.io = io;
+    }
+
+    /** Completes once every file that has been closed so far is durable. After one has failed, it always fails. */
+    synchronized CompletableFuture<Void> durable() {
+        return all;
+    }
+
+    /** As {@link #durable()}, but it waits for nothing unless one of these files is still under way. */
+    CompletableFuture<Void> durable(Stream<String> paths) {
+        return paths.anyMatch(underWay::containsKey) ? durable() : CompletableFuture.completedFuture(null);
+    }
+
+    synchronized void put(String path, byte[] content) {
+        underWay.put(path, content);
+        all = CompletableFuture.allOf(all, CompletableFuture.runAsync(() -> upload(path, content), THREADS));
+    }
+
+    @Override
+    public InputFile newInputFile(String path) {
+        byte[] content = underWay.get(path);
+        return content == null ? io.newInputFile(path) : new InMemoryInputFile(path, content);
+    }
+
+    @Override
+    public InputFile newInputFile(String path, long length) {
+        return underWay.containsKey(path) ? newInputFile(path) : io.newInputFile(path, length);
+    }
+
+    @Override
+    public OutputFile newOutputFile(String path) {
+        return new BufferedOutputFile(path, () -> newInputFile(path), content -> {
+            put(path, content);
+            return content.length;
+        });
+    }
+
+    @Override
+    public void deleteFile(String path) {
+        io.deleteFile(path);
+    }
+
+    @Override
+    public Iterable<FileInfo> listPrefix(String prefix) {
+        return io.listPrefix(prefix);
+    }
+
+    @Override
+    public void deletePrefix(String prefix) {
+        io.deletePrefix(prefix);
+    }
+
+    private void upload(String path, byte[] content) {
+        try {
+            try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
+                out.write(content);
+            }
+        } catch (IOException | RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not write " + path, e);
+        } finally {
+            underWay.remove(path);
+        }
+    }
+}

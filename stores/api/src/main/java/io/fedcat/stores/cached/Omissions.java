@@ -1,0 +1,85 @@
+package io.fedcat.stores.cached;
+
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.dead.DeadSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The records of a log that a cached file's writer passed over, since it could not decode them. They are live in an earlier cut, and in all
+ * cuts if the commit that was to kill them failed. So the file serves only cuts in which they are dead. A position that never had a row,
+ * such as a transaction's marker, is no omission.
+ *
+ * @param known false for a file whose writer did not say
+ */
+public record Omissions(boolean known, DeadSet records) {
+    public static final Omissions NONE = new Omissions(true, DeadSet.NONE);
+    static final Omissions UNKNOWN = new Omissions(false, DeadSet.NONE);
+
+    /** Notes the records that readers pass over. Any number of threads may read. */
+    public static final class Watch {
+        private final DeadSet.Builder records = new DeadSet.Builder();
+
+        /** The same columns, with the same treatment of records that cannot be decoded. */
+        public Projection over(Projection columns) {
+            return columns.kind() != SourceKind.LOG
+                    ? columns
+                    : columns.asking((lane, position, why, raw) -> {
+                        boolean passes = columns.undecodable().passesOver(lane, position, why, raw);
+                        if (passes) {
+                            note(new Origin(columns.source(), lane, position));
+                        }
+                        return passes;
+                    });
+        }
+
+        /** Call it after the reading. */
+        public synchronized Omissions seen() {
+            return new Omissions(true, records.build());
+        }
+
+        private synchronized void note(Origin record) {
+            records.add(record);
+        }
+    }
+
+    public Omissions plus(Omissions others) {
+        return new Omissions(known && others.known, records.plus(others.records));
+    }
+
+    public Omissions within(List<LaneRange> ranges) {
+        return records.isEmpty() ? this : new Omissions(known, records.within(ranges));
+    }
+
+    /** A file with a row for each of its positions omits nothing, whoever wrote it. */
+    Omissions given(long rows, long positions) {
+        return !known && rows == positions ? NONE : this;
+    }
+
+    /** Whether the cut shows none of them in these ranges. It asks for the cut's dead rows only if it must. */
+    public boolean areDeadIn(Supplier<DeadSet> dead, Source source, List<LaneRange> ranges) {
+        return source.kind() != SourceKind.LOG
+                || (known
+                        && (records.isEmpty()
+                                || records.minus(dead.get()).within(ranges).isEmpty()));
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        return out.flag(known).bytes(records.encode());
+    }
+
+    public static Omissions read(ByteReader in) {
+        try {
+            return new Omissions(in.flag(), DeadSet.decode(in.bytes()));
+        } catch (IOException malformed) {
+            return UNKNOWN;
+        }
+    }
+}
