@@ -314,6 +314,7 @@
 | [The tests of keyed tables, against 30b91500](runs/keyed-tests-against-30b91500.md) | 2027-01-09 | past |  |
 | [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
+| [Inherited tables, positions, and the tests that changed](runs/inherited-tables-and-the-changed-tests.md) | 2027-01-10 | past |  |
 | [Many tables and a history at 9929a886](runs/many-tables-and-a-history-at-9929a886.md) | 2027-01-10 | open |  |
 | [Out of reach, under test](runs/out-of-reach-under-test.md) | 2027-01-10 | past |  |
 | [The lake's checks and the names of ingests, tried](runs/the-lake-and-ingest-names-tried.md) | 2027-01-10 | past |  |

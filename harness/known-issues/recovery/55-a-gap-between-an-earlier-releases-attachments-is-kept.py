@@ -6,7 +6,7 @@ Cause: the catalog has only a sum of the first positions and of those that hand-
 import os
 import subprocess
 
-from rig import TRIGGER, T, attach, create, fedcat, go_on, ids, ingest, move, run, source
+from rig import TRIGGER, T, attach, create, down, fedcat, go_on, ids, ingest, move, run, source, up
 
 
 def release(commit):
@@ -16,6 +16,7 @@ def release(commit):
 def case():
     here, other = os.getcwd(), "shop.other"
     os.chdir(release("b23ec63d") if TRIGGER else here)
+    up("second")
     create("log", table=other)
     ingest([1, 2], table=other)
     create("log", "files", log={"start": [2]})
@@ -25,7 +26,10 @@ def case():
     fedcat("table", "detach", T, "log")
     ingest([5], table=other)
     assert attach(source("log", name="again", start=[5]))
+    down("second")
     os.chdir(here)
+    up("second")
+    fedcat("cluster", "upgrade")
     assert ids() == [4]
     go_on()
     fedcat("collector", T, "--once", must=False)

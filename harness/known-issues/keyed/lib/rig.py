@@ -43,7 +43,7 @@ def envelope(op, lsn, key, status):
 
 
 def call(path, body=None, headers={}):
-    request = urllib.request.Request(os.environ["FEDCAT_URL"] + path, body and json.dumps(body).encode(), {"Fedcat-Level": "16", **headers})
+    request = urllib.request.Request(os.environ["FEDCAT_URL"] + path, body and json.dumps(body).encode(), {"Fedcat-Level": "18", **headers})
     return json.load(urllib.request.urlopen(request))
 
 
