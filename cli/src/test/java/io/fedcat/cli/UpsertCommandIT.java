@@ -104,6 +104,22 @@ class UpsertCommandIT extends LoadedTables {
     }
 
     @Test
+    void norAfterARemapToAnotherFieldAndBack() throws IOException {
+        createForDebezium();
+        run("schema drop-column " + table + " status").text();
+        run("schema add-column " + table + " status string --since 6").text();
+        String remap = "schema remap-column " + table + " status log ";
+
+        assertThat(run(remap + "after.statsu").err()).contains("--since source.lsn=6");
+        run(remap + "after.statsu --since 0").text();
+        assertThat(run(remap + "after.status").err()).contains("found none", "--since");
+        run(remap + "after.status --since source.lsn=6").text();
+
+        produce("{'op':'c','after':{'id':1,'status':'former'},'source':{'lsn':5}}");
+        assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly("none");
+    }
+
+    @Test
     void norDoesItAfterARenameAndARemap() throws IOException {
         createForDebezium();
         append("{'op':'c','after':{'id':1,'status':'former'},'source':{'lsn':5}}");

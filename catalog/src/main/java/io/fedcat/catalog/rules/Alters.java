@@ -151,7 +151,7 @@ final class Alters {
                     requireNonNull(mappings.get(table.source(remap.source()).name()));
             mapping.keyOf(column).ifPresent(this::abandon);
             SourcePosition start = Optional.ofNullable(FormerFields.resolved(remap.since(), table))
-                    .or(() -> mapping.startOf(column, remap.field()))
+                    .or(() -> mapping.fieldWithAStart(column).map(field -> FormerFields.keptBy(remap, field, table)))
                     .orElse(null);
             mapping.map(column, remap.field(), draft.level());
             mapping.startAt(column, start);

@@ -1,10 +1,13 @@
 package io.fedcat.catalog.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.catalog.tables.RetiredKeys;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -74,8 +77,23 @@ final class FormerFields {
         return asked.path() == null ? new SourcePosition(usualPath(table), asked.position()) : asked;
     }
 
+    /** The position that a field keeps in a remap that gives none. Dropped unseen, it would be missing after a remap back. */
+    static @Nullable SourcePosition keptBy(SchemaEdit.Remap remap, Field field, Table table) {
+        SourcePosition start = field.start();
+        if (start == null || areOfOneColumn(field.name(), remap.field())) {
+            return start;
+        }
+        if (table.schema().recordFormat() != Upsert.Format.DEBEZIUM) {
+            return null;
+        }
+        throw ErrorCode.BAD_MAPPING.exception(
+                "expected to be told where the values of '%s' begin in its new field, since it has a position in '%s'; found none."
+                        + " To keep that, add --since %s=%d. If all values of the new field are this column's, add --since 0",
+                remap.column(), field.name(), requireNonNull(start.path()), start.position());
+    }
+
     /** Whether two keys name the same column of the source, in whatever format, and with or without an envelope. */
-    static boolean areOfOneColumn(String key, String other) {
+    private static boolean areOfOneColumn(String key, String other) {
         String after = Upsert.Format.DEBEZIUM.pathOf("");
         return without(after, pathOf(key)).equals(without(after, pathOf(other)));
     }

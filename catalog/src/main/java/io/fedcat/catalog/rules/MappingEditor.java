@@ -120,11 +120,9 @@ final class MappingEditor {
         }
     }
 
-    /** Where a column begins, if another key would read the same values. */
-    Optional<SourcePosition> startOf(Column column, String key) {
-        return byColumn.find(column.id())
-                .filter(field -> field.start() != null && FormerFields.areOfOneColumn(field.name(), key))
-                .map(Field::start);
+    /** The column's field, if that has a position. */
+    Optional<Field> fieldWithAStart(Column column) {
+        return byColumn.find(column.id()).filter(field -> field.start() != null);
     }
 
     /** Maps a column to a field that may hold values already. */
