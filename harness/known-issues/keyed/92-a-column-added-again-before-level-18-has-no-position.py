@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An earlier release drops a Debezium column and adds it again. After the upgrade, a replay shows the former value in it.
-Cause: that release recorded no position, and nothing asks for one. The control gives it after the upgrade."""
+Cause: that release recorded no position, and the upgrade only warns. The control gives it after the upgrade."""
 
 from earlier import release
 from rig import CONTROL, envelope, main

@@ -87,6 +87,27 @@ class InheritedTablesIT {
         run("schema add-column port.calls ship string --field ship").text();
     }
 
+    @Test
+    void aDebeziumColumnBehindADroppedOneIsNamedUntilItHasAPosition() throws IOException {
+        Path definition = Files.writeString(dir.resolve("changes.yaml"), """
+                table: port.changes
+                columns: [{name: id, type: long, key: true}, {name: lsn, type: long}, {name: old, type: int}, {name: ship, type: int}]
+                upsert: {format: debezium, order_by: [lsn]}
+                sources:
+                  - {name: log, kind: log, lanes: 1, location: changes-log, mapping: {lsn: source.lsn}}
+                  - {name: files, kind: files, location: changes-files}
+                """);
+        run("table create -f", definition, "--store-dir", dir).text();
+        run("schema drop-column port.changes old").text();
+
+        assertThat(run("cluster upgrade").err())
+                .containsOnlyOnce("warning")
+                .contains("remap-column port.changes ship log 'after.ship' --since");
+        run("schema remap-column port.changes ship log after.ship --since 0").text();
+
+        assertThat(run("cluster upgrade").err()).doesNotContain("warning");
+    }
+
     private Run run(String line, Object... more) {
         return Run.of("--catalog " + cluster.catalogUrl() + " " + line, more);
     }

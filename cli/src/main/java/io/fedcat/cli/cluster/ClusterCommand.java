@@ -110,9 +110,7 @@ public final class ClusterCommand extends CatalogCommand {
                     boolean formatsAreMeant) {
         FormatLevel wanted = level == null ? FormatLevel.NEWEST : FormatLevel.of(level);
         Clock clock = catalog().clock().join();
-        if (wanted.has(FormatLevel.LEVEL_18)) {
-            requireNoSteps(clock, formatsAreMeant);
-        }
+        List<String> warnings = wanted.has(FormatLevel.LEVEL_18) ? checkInherited(clock, formatsAreMeant) : List.of();
         FormatLevel before = clock.level();
         FormatLevel after = before.has(wanted) ? before : raiseTo(wanted);
         print(
@@ -121,16 +119,20 @@ public final class ClusterCommand extends CatalogCommand {
                         ? "The catalog is at format level %s already.".formatted(after)
                         : "Raised the catalog from format level %s to %s. Take a backup now: fedcat backup create"
                                 .formatted(before, after));
+        warnings.forEach(warning -> note("warning: " + warning));
     }
 
-    private void requireNoSteps(Clock clock, boolean formatsAreMeant) {
+    /** Fails if a step must come before the upgrade, and returns those that can only follow it. */
+    private List<String> checkInherited(Clock clock, boolean formatsAreMeant) {
         try (Stores stores = new Stores(personalStoreSettings())) {
-            List<String> steps = new InheritedTables(catalog(), stores, clock, formatsAreMeant).steps();
+            InheritedTables inherited = new InheritedTables(catalog(), stores, clock, formatsAreMeant);
+            List<String> steps = inherited.steps();
             if (!steps.isEmpty()) {
                 throw ExitCode.REFUSED.failure(
                         "nothing was changed, because tables from before format level 18 need these steps:\n  "
                                 + String.join("\n  ", steps));
             }
+            return inherited.missingPositions();
         }
     }
 

@@ -6,6 +6,9 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.TableList;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -17,6 +20,7 @@ import io.fedcat.stores.Stores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -25,9 +29,42 @@ import java.util.stream.Stream;
  * @param formatsAreMeant whether the operator has said that no log's key is a plain one of level 11
  */
 record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean formatsAreMeant) {
+    private static final String POSITION_STEP =
+            "'%1$s' of %2$s may have the field of a dropped column. If so, a replay would fill it with the former values."
+                    + " Then run now: fedcat schema remap-column %2$s %1$s %3$s '%4$s' --since POSITION";
+
     /** A line for each, with its step. */
     List<String> steps() {
         List<String> steps = new ArrayList<>();
+        forEachSource((table, source) -> {
+            ofChecksums(table, source).ifPresent(steps::add);
+            ofFormats(table, source).forEach(steps::add);
+        });
+        return steps;
+    }
+
+    /** A line for each Debezium column that may have a dropped one's field. Only level 18 takes a position, so the upgrade cannot wait for it. */
+    List<String> missingPositions() {
+        List<String> lines = new ArrayList<>();
+        forEachSource((table, source) -> {
+            if (source.kind() != SourceKind.LOG || table.schema().recordFormat() != Upsert.Format.DEBEZIUM) {
+                return;
+            }
+            for (int place = 0; place < source.mapping().size(); place++) {
+                Field field = source.mapping().get(place);
+                Column column = table.schema().columns().get(place);
+                // Ids rise in the columns' order, so a drop leaves a gap before each column that was added after it.
+                if (column.id() > place + 1
+                        && field.start() == null
+                        && field.name().contains("after.")) {
+                    lines.add(POSITION_STEP.formatted(column.name(), table.name(), source.name(), field.name()));
+                }
+            }
+        });
+        return lines;
+    }
+
+    private void forEachSource(BiConsumer<Table, Source> check) {
         TableName after = null;
         for (boolean more = !clock.level().has(FormatLevel.LEVEL_18) || clock.inheritedThrough() > 0; more; ) {
             TableList page = catalog.tables(null, after, Limits.PAGE_SIZE).join();
@@ -35,14 +72,10 @@ record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean
                 after = entry.name();
                 Cuts.tableUnlessDropped(catalog, after)
                         .filter(clock::isInherited)
-                        .ifPresent(table -> table.sources().forEach(source -> {
-                            ofChecksums(table, source).ifPresent(steps::add);
-                            ofFormats(table, source).forEach(steps::add);
-                        }));
+                        .ifPresent(table -> table.sources().forEach(source -> check.accept(table, source)));
             }
             more = page.more();
         }
-        return steps;
     }
 
     private Optional<String> ofChecksums(Table table, Source source) {
