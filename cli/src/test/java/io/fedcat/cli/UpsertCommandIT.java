@@ -131,6 +131,23 @@ class UpsertCommandIT extends LoadedTables {
         assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly("none");
     }
 
+    @Test
+    void aTableBeginsAnewOnlyOnceItsPositionsAreConfirmedOrGone() throws IOException {
+        createForDebezium();
+        run("schema drop-column " + table + " status").text();
+        run("schema add-column " + table + " status string --since 1000").text();
+
+        assertThat(run("table upsert --forget-deletes", table).err()).contains("source.lsn=1000", "--keep-positions");
+        assertThat(run("table show", table).text()).contains("after.status since source.lsn=1000");
+        run("table upsert --forget-deletes --keep-positions", table).text();
+        run("schema remap-column " + table + " status log after.status --since 0")
+                .text();
+        run("table upsert --forget-deletes", table).text();
+
+        produce("{'op':'c','after':{'id':1,'status':'new'},'source':{'lsn':5}}");
+        assertThat(sql("SELECT status FROM @")).containsExactly("new");
+    }
+
     private void createForDebezium() throws IOException {
         create(COLUMNS, "").text();
         run("schema remap-column " + table + " version log source.lsn").text();

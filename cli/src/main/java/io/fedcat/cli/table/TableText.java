@@ -10,12 +10,14 @@ import io.fedcat.model.report.History;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourcePosition;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,11 +47,16 @@ final class TableText {
             List<Object> cells =
                     new ArrayList<>(List.of(column.id(), column.name(), column.type(), column.key() ? "key" : "-"));
             for (Source source : table.sources()) {
-                cells.add(source.mapping().get(i).name());
+                cells.add(field(source.mapping().get(i)));
             }
             grid.row(cells.toArray());
         }
         return grid;
+    }
+
+    static String field(Field field) {
+        SourcePosition start = field.start();
+        return start == null ? field.name() : field.name() + " since " + start.path() + "=" + start.position();
     }
 
     static Grid sources(Table table) {

@@ -6,6 +6,7 @@ import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.keyed.Rekeying;
@@ -65,6 +66,11 @@ final class UpsertOptions {
     boolean forgetsDeletes;
 
     @Option(
+            names = "--keep-positions",
+            description = "The columns' positions from --since still hold for the records that will come.")
+    boolean keepsPositions;
+
+    @Option(
             names = "--rows-as-they-are",
             description = "Key exactly the rows that a plain table shows, and apply none of its earlier deletes.")
     boolean takesRowsAsTheyAre;
@@ -79,6 +85,7 @@ final class UpsertOptions {
                     || nulls != null
                     || dropsDuplicates
                     || takesRowsAsTheyAre
+                    || keepsPositions
                     || rememberDeletes != 0
                     || dropsOrder
                     || !orderBy.isEmpty()) {
@@ -91,7 +98,11 @@ final class UpsertOptions {
             Rekeying.turnOff(context);
             return new Result(name, false, 0);
         }
-        UpsertSpec upsert = laidOver(new TableClient(context).table().schema());
+        Table table = new TableClient(context).table();
+        UpsertSpec upsert = laidOver(table.schema());
+        if (upsert.format() == Upsert.Format.DEBEZIUM && (forgetsDeletes || !table.keyed()) && !keepsPositions) {
+            requireNoPositions(table);
+        }
         Set<Rekeying.Loss> accepted = EnumSet.noneOf(Rekeying.Loss.class);
         if (dropsDuplicates) {
             accepted.add(Rekeying.Loss.DUPLICATES);
@@ -109,6 +120,22 @@ final class UpsertOptions {
                             .formatted(duplicates));
         }
         return new Result(name, true, duplicates);
+    }
+
+    /** A table that begins anew may be filled from another server, where a position means nothing. */
+    private static void requireNoPositions(Table table) {
+        List<String> positioned = table.sources().stream()
+                .flatMap(source -> source.mapping().stream())
+                .filter(field -> field.start() != null && field.start().position() > 0)
+                .map(TableText::field)
+                .toList();
+        if (!positioned.isEmpty()) {
+            throw ExitCode.REFUSED.failure(
+                    ("expected to be told whether the columns' positions still hold; found %s. Nothing was changed. To go on, add"
+                                    + " --keep-positions. If records will come from a server with other positions, also run for each,"
+                                    + " before they come: fedcat schema remap-column %s COLUMN LOG FIELD --since 0")
+                            .formatted(String.join(", ", positioned), table.name()));
+        }
     }
 
     /** An option that is not given stays as the table has it. */
