@@ -76,6 +76,20 @@ class InheritedTablesIT {
     }
 
     @Test
+    void aRestoredKeyThatLooksLikeAFormat() throws IOException {
+        run("schema remap-column port.calls port log json_text(note)").text();
+        run("backup create", dir.resolve("backup")).text();
+        cluster.close();
+        cluster = LocalCluster.in(dir.resolve("restored"))
+                .nodes(1)
+                .restoring(dir.resolve("backup"))
+                .start();
+
+        run("cluster upgrade").assertFailed(ExitCode.REFUSED, "reads 'json_text(note)' as a format");
+        assertThat(run("cluster upgrade --formats-are-meant").text()).contains("already");
+    }
+
+    @Test
     void aKeyThatLooksLikeAFormatAndThenAColumnsField() {
         run("schema remap-column port.calls port log json_text(note)").text();
 

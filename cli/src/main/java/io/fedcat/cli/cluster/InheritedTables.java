@@ -94,16 +94,18 @@ record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean
         }
     }
 
-    /** A catalog that leaves level 11 only now, or went from there straight to level 15 or above, knows its plain keys. */
+    /**
+     * A catalog that leaves level 11 only now, or went from there straight to level 15 or above, knows its plain keys. One at level 18 has
+     * been asked about them, unless a restore brought them there.
+     */
     private Stream<String> ofFormats(Table table, Source source) {
-        boolean isKnown = formatsAreMeant
-                || !clock.level().has(FormatLevel.LEVEL_12)
-                || clock.level().has(FormatLevel.LEVEL_18)
-                || clock.plainKeysThrough() > 0;
+        boolean isKnown = formatsAreMeant || !clock.level().has(FormatLevel.LEVEL_12) || clock.plainKeysThrough() > 0;
         if (isKnown || source.kind() != SourceKind.LOG) {
             return Stream.empty();
         }
         return source.mapping().stream()
+                .filter(field -> !clock.level().has(FormatLevel.LEVEL_18)
+                        || field.choice().since() < table.restoredAt())
                 .filter(field -> !LogField.parse(field.name()).isPath())
                 .map(field ->
                         "'%s' of %s reads '%s' as a format, but at level 11 that was a plain key. If it is one, remap its column. Otherwise add: --formats-are-meant"
