@@ -87,6 +87,29 @@ class CompatibleChangesTest {
         assertThat(pairs).isEqualTo(21);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            '%s'                                                                  ; %s
+            ['null', '%s']                                                        ; %s
+            {'type': 'array', 'items': '%s'}                                      ; list<%s>
+            {'type': 'map', 'values': '%s'}                                       ; map<string, %s>
+            {'type': 'record', 'name': 'P', 'fields': [{'name': 'n', 'type': '%s'}]} ; struct<n: %s>
+            """)
+    void aLogThatAddsFieldsPublishesNoDoubleIntoAFloat(String writer, String column) {
+        String schema = "{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', 'type': %s}]}".formatted(writer);
+        int before = registry.add(parse(schema.formatted("float")));
+        int after = registry.add(parse(schema.formatted("double")));
+        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
+        Fixture narrow = events.add(3, "v", column.formatted("float")).map("v", "v");
+        Fixture wide = events.add(3, "v", column.formatted("double")).map("v", "v");
+
+        assertThat(screen(narrow, before).unread()).isEmpty();
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> screen(narrow, after))
+                .withStackTraceContaining("Widen the column");
+        assertThat(screen(wide, after).unread()).isEmpty();
+    }
+
     @Test
     void aNumberMayGainALogicalType() throws IOException {
         assertThat(avro("{'type': 'long', 'logicalType': 'timestamp-millis'}", 1500L, "long"))
@@ -220,6 +243,16 @@ class CompatibleChangesTest {
                         Batch.Builder.of(watch.columns().types(), 1, 0));
 
         assertThat(watch.addable()).containsOnlyKeys("coupon");
+    }
+
+    /** What a publisher finds in a record of this schema. */
+    private FieldWatch screen(Fixture events, int id) {
+        FieldWatch watch = new FieldWatch(events.table(), events.source(), false);
+        new RecordDecoder(watch.columns(), registry.schemas())
+                .decode(
+                        new KafkaRecord.Consumed(StandInRegistry.record(id, new byte[] {0})),
+                        Batch.Builder.of(watch.columns().types(), 1, 0));
+        return watch;
     }
 
     private static boolean resolves(String reader, String writer) {
