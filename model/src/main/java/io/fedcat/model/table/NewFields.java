@@ -11,6 +11,8 @@ import io.fedcat.model.codec.Omittable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What becomes of the fields that a log's producers send and no column reads.
@@ -62,6 +64,16 @@ public record NewFields(
                         && LogField.namesOf(path)
                                 .anyMatch(name ->
                                         Collections.binarySearch(dropped, Digest.of(name.getBytes(UTF_8))) >= 0));
+    }
+
+    /** Whether a field was dropped that has neither one of these paths nor a known one. */
+    public boolean hasDroppedOtherThan(Stream<String> paths) {
+        return !dropped.isEmpty()
+                && !Stream.concat(known.stream(), paths)
+                        .flatMap(LogField::namesOf)
+                        .map(name -> Digest.of(name.getBytes(UTF_8)))
+                        .collect(Collectors.toSet())
+                        .containsAll(dropped);
     }
 
     public void write(ByteWriter out) {

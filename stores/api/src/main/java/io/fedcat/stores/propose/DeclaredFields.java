@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 public interface DeclaredFields {
     Map<String, Shape> shapes();
 
+    /** Whether the field at this path of records may be a record or a map, though its shape does not say so. */
+    boolean hasKeysAt(List<String> path);
+
     /**
      * The other names that a field has had or will have.
      *

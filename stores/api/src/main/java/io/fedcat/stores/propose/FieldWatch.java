@@ -15,6 +15,7 @@ import io.fedcat.data.row.Stamp;
 import io.fedcat.data.row.Undecodable;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.io.IOException;
@@ -43,6 +44,9 @@ public final class FieldWatch implements Undecodable {
     private final boolean wantsJson;
     private final Map<String, Shape> addable = new LinkedHashMap<>();
     private final Set<String> unread = new TreeSet<>();
+
+    /** Whether a field was dropped that is neither known nor in the schema at hand. */
+    private boolean hasUnplacedDrop;
 
     public FieldWatch(Table table, Source log, boolean wantsJson) {
         this.table = table;
@@ -89,8 +93,33 @@ public final class FieldWatch implements Undecodable {
 
     public void see(DeclaredFields written) {
         if (use.typeAt("").isEmpty()) {
-            see(written, written.shapes(), List.of(), "");
+            Map<String, Shape> shapes = written.shapes();
+            NewFields setting = log.newFields();
+            hasUnplacedDrop = setting != null && log.addsFields() && setting.hasDroppedOtherThan(pathsIn(shapes, ""));
+            see(written, shapes, List.of(), "");
         }
+    }
+
+    private static Stream<String> pathsIn(Map<String, Shape> fields, String parent) {
+        return fields.entrySet().stream().flatMap(field -> {
+            String path = FieldUse.join(parent, field.getKey());
+            return Stream.concat(
+                    Stream.of(path),
+                    field.getValue() instanceof Shape.Fields inner ? pathsIn(inner.byName(), path) : Stream.empty());
+        });
+    }
+
+    /** The catalog keeps only a digest of a dropped path, so one that no schema declares may lie in any value with keys of its own. */
+    private boolean mayHoldADrop(DeclaredFields written, Shape shape, List<String> own) {
+        if (!hasUnplacedDrop) {
+            return false;
+        }
+        if (shape instanceof Shape.Fields fields) {
+            return fields.byName().entrySet().stream()
+                    .anyMatch(field -> mayHoldADrop(written, field.getValue(), with(own, field.getKey())));
+        }
+        return shape instanceof Shape.Entries
+                || ((shape == Shape.Vague.MIXED || shape.equals(Shape.TEXT)) && written.hasKeysAt(own));
     }
 
     private void see(DeclaredFields written, Map<String, Shape> fields, List<String> own, String parent) {
@@ -113,8 +142,14 @@ public final class FieldWatch implements Undecodable {
             } else if (use.leavesOut(path) || shape == Shape.Vague.ONLY_NULLS) {
                 return;
             } else if (use.stepsFrom(path).isEmpty() && !leavesOutPartOf(shape, path)) {
-                addable.merge(path, shape, Shape::or);
-                note(path);
+                if (!mayHoldADrop(written, shape, inner)) {
+                    addable.merge(path, shape, Shape::or);
+                    note(path);
+                } else if (shape instanceof Shape.Fields nested) {
+                    see(written, nested.byName(), inner, path);
+                } else {
+                    note(path);
+                }
             } else if (shape instanceof Shape.Fields nested) {
                 see(written, nested.byName(), inner, path);
             }

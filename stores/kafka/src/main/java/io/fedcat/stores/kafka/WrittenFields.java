@@ -25,6 +25,23 @@ final class WrittenFields {
             return namesIn(schema, path, wanted);
         }
 
+        @Override
+        public boolean hasKeysAt(List<String> path) {
+            return hasKeysAt(schema, path);
+        }
+
+        private static boolean hasKeysAt(Schema type, List<String> path) {
+            return switch (type.getType()) {
+                case UNION -> type.getTypes().stream().anyMatch(branch -> hasKeysAt(branch, path));
+                case MAP -> true;
+                case RECORD ->
+                    path.isEmpty()
+                            || Stream.ofNullable(type.getField(path.get(0)))
+                                    .anyMatch(field -> hasKeysAt(field.schema(), path.subList(1, path.size())));
+                default -> false;
+            };
+        }
+
         private Stream<String> namesIn(Schema type, List<String> path, Collection<String> wanted) {
             return switch (type.getType()) {
                 case UNION -> type.getTypes().stream().flatMap(branch -> namesIn(branch, path, wanted));
@@ -49,16 +66,27 @@ final class WrittenFields {
         }
 
         @Override
+        public boolean hasKeysAt(List<String> path) {
+            FieldDescriptor field = fieldAt(path);
+            return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                    && !ProtobufValues.isWrapper(field.getMessageType());
+        }
+
+        @Override
         public Stream<String> otherNames(List<String> path, Collection<String> wanted) {
+            FieldDescriptor field = fieldAt(path);
+            return Stream.concat(
+                    renames.namesOf(field),
+                    wanted.stream().filter(name -> field.equals(renames.field(field.getContainingType(), name))));
+        }
+
+        private FieldDescriptor fieldAt(List<String> path) {
             Descriptor type = message;
             for (String name : path.subList(0, path.size() - 1)) {
                 FieldDescriptor step = type.findFieldByName(name);
                 type = (step.isMapField() ? step.getMessageType().findFieldByNumber(2) : step).getMessageType();
             }
-            FieldDescriptor field = type.findFieldByName(path.get(path.size() - 1));
-            return Stream.concat(
-                    renames.namesOf(field),
-                    wanted.stream().filter(name -> field.equals(renames.field(field.getContainingType(), name))));
+            return type.findFieldByName(path.get(path.size() - 1));
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.fedcat.data.error.NarrowColumnException;
 import io.fedcat.data.error.UnreadableRecordException;
 import io.fedcat.data.row.Batch;
+import io.fedcat.model.codec.Digest;
 import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
@@ -226,6 +227,28 @@ class CompatibleChangesTest {
     }
 
     @Test
+    void aValueThatMayHoldADroppedKeyIsOnlyReported() throws IOException {
+        int avro = registry.add(parse("""
+                {'type': 'record', 'name': 'R', 'fields': [
+                  {'name': 'id', 'type': 'long'}, {'name': 'note', 'type': 'string'}, {'name': 'age', 'type': 'long'},
+                  {'name': 'tags', 'type': {'type': 'map', 'values': 'string'}}, {'name': 'next', 'type': ['null', 'R']},
+                  {'name': 'part', 'type': {'type': 'record', 'name': 'P', 'fields': [
+                    {'name': 'text', 'type': 'string'}, {'name': 'any', 'type': ['string', 'R']}]}}]}"""));
+        int protobuf = registry.add("""
+                message_type {name: 'M' field {name: 'age' number: 1 type: TYPE_STRING} field {name: 'next' number: 2 type_name: '.M'}}""");
+
+        for (String dropped : List.of("tags.email", "json_text(next.note)")) {
+            FieldWatch watch = screenAfterDropping(dropped, avro);
+            assertThat(watch.addable()).containsOnlyKeys("age", "part.text");
+            assertThat(watch.unread()).contains("tags", "next", "part.any");
+            assertThat(screenAfterDropping(dropped, protobuf).addable()).containsOnlyKeys("age");
+        }
+        assertThat(screenAfterDropping("epoch_millis(age)", avro).addable()).containsOnlyKeys("tags", "next", "part");
+        assertThat(screenAfterDropping("gone", avro).addable()).containsOnlyKeys("age", "tags", "next", "part");
+        assertThat(screenAfterDropping("age", protobuf).addable()).containsOnlyKeys("next");
+    }
+
+    @Test
     void aRenamedFieldIsNoNewOneEvenIfItIsLeftOut() throws IOException {
         String schema =
                 "message_type {name: 'M' field {name: '%s' number: 1 type: TYPE_STRING} field {name: '%s' number: 2 type: TYPE_STRING} %s}";
@@ -247,12 +270,22 @@ class CompatibleChangesTest {
 
     /** What a publisher finds in a record of this schema. */
     private FieldWatch screen(Fixture events, int id) {
-        FieldWatch watch = new FieldWatch(events.table(), events.source(), false);
+        return screen(new FieldWatch(events.table(), events.source(), false), id);
+    }
+
+    private FieldWatch screen(FieldWatch watch, int id) {
         new RecordDecoder(watch.columns(), registry.schemas())
                 .decode(
                         new KafkaRecord.Consumed(StandInRegistry.record(id, new byte[] {0})),
                         Batch.Builder.of(watch.columns().types(), 1, 0));
         return watch;
+    }
+
+    private FieldWatch screenAfterDropping(String field, int id) {
+        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
+        NewFields setting =
+                new NewFields(NewFields.Policy.ADD, List.of("gone"), List.of(Digest.of(field.getBytes(UTF_8))), 0);
+        return screen(new FieldWatch(events.table(), events.source().taking(setting), false), id);
     }
 
     private static boolean resolves(String reader, String writer) {
