@@ -245,6 +245,7 @@
 | [Fixes that waited for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | past |  |
 | [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
 | [What the fixes cost at bda6b0de](runs/what-the-fixes-cost-at-bda6b0de.md) | 2027-01-09 | done |  |
+| [Three fixes wait for their checks](runs/three-fixes-wait-for-their-checks.md) | 2027-01-10 | open |  |
 
 ## Runs: queries
 
@@ -433,6 +434,7 @@
 | [Nodes of an Ed25519 authority refuse each other](bugs/catalog/nodes-of-an-ed25519-authority-refuse-each-other.md) | 2027-01-09 | fixed | suspects/87 |
 | [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
 | [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | fixed | leads/66 |
+| [A remap and its undoing lost a position](bugs/catalog/a-remap-and-its-undoing-lost-a-position.md) | 2027-01-10 | fixed | keyed/91 |
 | [An earlier client could not parse the health](bugs/catalog/an-earlier-client-could-not-parse-the-health.md) | 2027-01-10 | fixed |  |
 
 ## Bugs: queries
@@ -801,6 +803,7 @@
 | [`fedcat up --restore` moved rows before their columns could be added again](bugs/recovery/up-moved-restored-rows-too-early.md) | 2027-01-09 | fixed | newcomer/05 |
 | [`fedcat up` on running nodes took no backups](bugs/recovery/up-took-no-backups-on-running-nodes.md) | 2027-01-09 | fixed | newcomer/01 |
 | [`verify` passes a catalog that went back](bugs/recovery/verify-passes-a-catalog-that-went-back.md) | 2027-01-09 | fixed | recovery/87 |
+| [A restored key that looks like a format was not listed](bugs/recovery/a-restored-key-that-looks-like-a-format-was-not-listed.md) | 2027-01-10 | fixed | recovery/84 |
 
 ## Bugs: security
 
@@ -969,8 +972,10 @@
 | [A compatible change gave nulls or other bytes](bugs/stores/a-compatible-change-gave-nulls-or-other-bytes.md) | 2027-01-10 | fixed |  |
 | [A failed read was taken for a loss](bugs/stores/a-failed-read-was-taken-for-a-loss.md) | 2027-01-10 | fixed |  |
 | [A follower read groups that had failed in every round](bugs/stores/a-follower-reread-groups-that-failed.md) | 2027-01-10 | fixed |  |
+| [A promoted double was rounded](bugs/stores/a-promoted-double-was-rounded.md) | 2027-01-10 | open | outside/66 |
 | [A relocation left the checksums of attached files behind](bugs/stores/a-relocation-left-the-checksums-behind.md) | 2027-01-10 | fixed |  |
 | [A row that raced a follower was not reported](bugs/stores/a-row-that-raced-a-follower-was-not-reported.md) | 2027-01-10 | fixed |  |
+| [An added map showed a dropped key](bugs/stores/an-added-map-showed-a-dropped-key.md) | 2027-01-10 | fixed | outside/67 |
 | [Five checks took silence for an answer](bugs/stores/five-checks-took-silence-for-an-answer.md) | 2027-01-10 | fixed |  |
 | [Plain Iceberg showed deleted rows](bugs/stores/plain-iceberg-showed-deleted-rows.md) | 2027-01-10 | fixed | adoption/02 |
 | [Refused versions made a renamed field null](bugs/stores/refused-versions-made-a-renamed-field-null.md) | 2027-01-10 | fixed |  |
@@ -1172,9 +1177,11 @@
 | [The last release cannot key a table again](bugs/workers/the-last-release-could-not-key-a-table-again.md) | 2027-01-09 | fixed | keyed/65 |
 | [With the guide's connector settings alone, long arrays stopped a lane](bugs/workers/the-guides-connector-left-long-arrays-out.md) | 2027-01-09 | fixed | keyed/05 |
 | [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |
+| [A column that was added again before level 18 has no position](bugs/workers/a-column-added-again-before-level-18-has-no-position.md) | 2027-01-10 | open | keyed/92 |
 | [A guess about a Debezium delete lost rows](bugs/workers/a-guess-about-a-debezium-delete-lost-rows.md) | 2027-01-10 | fixed | keyed/48 |
 | [A mover's `--once` never ended beside a steady producer](bugs/workers/a-movers-once-never-ended-beside-a-producer.md) | 2027-01-10 | fixed |  |
 | [A pool leaked each manifest's schema](bugs/workers/a-pool-leaked-each-manifests-schema.md) | 2027-01-10 | fixed |  |
+| [A position outlived its server](bugs/workers/a-position-outlived-its-server.md) | 2027-01-10 | fixed | keyed/93 |
 | [A purge ended before forgotten deletes were erased](bugs/workers/a-purge-ended-before-forgotten-deletes-were-erased.md) | 2027-01-10 | fixed |  |
 | [A remapped order outdated every later change](bugs/workers/a-remapped-order-outdated-every-later-change.md) | 2027-01-10 | fixed |  |
 | [A restore forgot finished ingests](bugs/workers/a-restore-forgot-finished-ingests.md) | 2027-01-10 | fixed |  |
