@@ -318,6 +318,7 @@
 | [Inherited tables, positions, and the tests that changed](runs/inherited-tables-and-the-changed-tests.md) | 2027-01-10 | past |  |
 | [Many tables and a history at 9929a886](runs/many-tables-and-a-history-at-9929a886.md) | 2027-01-10 | open |  |
 | [Out of reach, under test](runs/out-of-reach-under-test.md) | 2027-01-10 | past |  |
+| [The baseline, and what the fixes cost at 01f2be88](runs/the-baseline-and-what-the-fixes-cost-at-01f2be88.md) | 2027-01-10 | past |  |
 | [The lake's checks and the names of ingests, tried](runs/the-lake-and-ingest-names-tried.md) | 2027-01-10 | past |  |
 
 ## Runs: workers
