@@ -32,6 +32,15 @@ public abstract class Worker implements AutoCloseable {
         return pause;
     }
 
+    /**
+     * Asked by a pool after a round that neither failed nor left anything to do. If it is empty the next round follows after the
+     * {@link #pause}, and it never follows sooner, unless an alarm rings. The last round's obstacle and concerns stand meanwhile.
+     * A worker that sleeps must hold no claim that others could wait for.
+     */
+    public Optional<Sleep> sleep() {
+        return Optional.empty();
+    }
+
     /** What keeps part of the work from being done although rounds succeed, as of the last round. It needs an operator. */
     public Optional<String> obstacle() {
         return Optional.empty();

@@ -5,6 +5,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.core.cache.TableCache;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
@@ -32,12 +33,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role what it does, for people. No two plans of a table have the same role.
  * @param settings a job is replaced when these change, even if it hangs. So a new location takes effect at once.
+ * @param create is called again after each long sleep. What it captures lasts while the pool has the table, so it must not be a cut.
+ * @param firstSleep tells from a cut alone that no first round is needed, when a pool takes the table or its definition has changed
  */
-record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerContext, Worker> create) {
+record JobPlan(
+        String role,
+        JobKind kind,
+        List<?> settings,
+        Function<WorkerContext, Worker> create,
+        Function<Table, Optional<Sleep>> firstSleep) {
     /** Smaller blocks would give a quiet table many tiny files. */
     private static final int MIN_LANES_PER_HAND_OFF = 16;
 
     private static final int MAX_BLOCKS = 16;
+
+    /** For a worker that always begins with a round. */
+    JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerContext, Worker> create) {
+        this(role, kind, settings, create, table -> Optional.empty());
+    }
 
     static List<JobPlan> of(Table table, int cores, @Nullable Path inbox) {
         List<String> locations = table.sources().stream().map(Source::location).toList();
