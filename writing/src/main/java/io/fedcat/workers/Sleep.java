@@ -16,24 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param when is asked of a cut taken after the sleep began, and again soon after each change. It must be quick and do no I/O.
  *     A new definition of the table ends every sleep, so it need not look for that.
  * @param horizon ends it once the catalog's horizon has reached this version
- * @param alarm ends it for a reason that the catalog does not show
+ * @param log ends it once this source has records that are not published
  */
 public record Sleep(
         Duration atMost,
         @Nullable Predicate<Table> when,
         long horizon,
-        @Nullable Alarm alarm) {
-
-    /** Watches something outside the catalog, such as the end of a log. */
-    public interface Alarm {
-        /**
-         * Must not block. It is called once, when the sleep begins.
-         *
-         * @param wake may be run by any thread, at once or more than once
-         * @return what the pool runs when the sleep has ended, for any reason. It must not block either.
-         */
-        Runnable set(Runnable wake);
-    }
+        @Nullable String log) {
 
     public static Sleep upTo(Duration atMost) {
         return new Sleep(atMost, null, Long.MAX_VALUE, null);
@@ -46,7 +35,7 @@ public record Sleep(
     }
 
     public Sleep orWhen(Predicate<Table> condition) {
-        return new Sleep(atMost, when == null ? condition : when.or(condition), horizon, alarm);
+        return new Sleep(atMost, when == null ? condition : when.or(condition), horizon, log);
     }
 
     /** Until a commit after this cut has changed the table. A publish is such a commit. */
@@ -56,11 +45,11 @@ public record Sleep(
     }
 
     public Sleep orHorizonAt(long version) {
-        return new Sleep(atMost, when, Math.min(horizon, version), alarm);
+        return new Sleep(atMost, when, Math.min(horizon, version), log);
     }
 
-    public Sleep orAlarm(Alarm newAlarm) {
-        return new Sleep(atMost, when, horizon, newAlarm);
+    public Sleep orGrowthOf(String logSource) {
+        return new Sleep(atMost, when, horizon, logSource);
     }
 
     /** Whether this cut ends it. */

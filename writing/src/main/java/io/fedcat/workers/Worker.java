@@ -34,8 +34,7 @@ public abstract class Worker implements AutoCloseable {
 
     /**
      * Asked by a pool after a round that neither failed nor left anything to do. If it is empty the next round follows after the
-     * {@link #pause}, and it never follows sooner, unless an alarm rings. The last round's obstacle and concerns stand meanwhile.
-     * A worker that sleeps must hold no claim that others could wait for.
+     * {@link #pause}, and it never follows sooner, unless a log grows. The last round's obstacle and concerns stand meanwhile.
      */
     public Optional<Sleep> sleep() {
         return Optional.empty();
