@@ -254,6 +254,12 @@ public interface LogStore extends LaneStore {
             throw new StoreException("expected a topic, as in kafka://HOST:PORT/TOPIC; found another kind of log");
         }
 
+        /** Watches a log together with all the others on its servers, and does not block. It is empty if each must be polled. */
+        default Optional<LogWatch> watch(
+                Location location, StoreSettings settings, LaneBounds published, LogWatch.Listener listener) {
+            return Optional.empty();
+        }
+
         /** See {@code Stores.inspectLog}. */
         default Optional<ExistingLog> inspect(Location location, StoreSettings settings) {
             return Optional.empty();

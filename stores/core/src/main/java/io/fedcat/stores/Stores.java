@@ -22,6 +22,7 @@ import io.fedcat.stores.core.RowStorePlates;
 import io.fedcat.stores.core.SumKeeping;
 import io.fedcat.stores.core.cache.HiddenRows;
 import io.fedcat.stores.core.cache.TableCache;
+import io.fedcat.stores.core.watch.LogWatches;
 import io.fedcat.stores.location.AllowedLocations;
 import io.fedcat.stores.location.Location;
 import io.fedcat.stores.location.StoreMarker;
@@ -51,6 +52,7 @@ public final class Stores implements AutoCloseable {
     private final Opened<TableCache> caches;
     private final StoreSettings settings;
     private final OwnLocations ownLocations;
+    private final LogWatches watches;
     private final boolean sharesThreads;
     private final DeadRows deadRows = new DeadRows(this);
     private final HiddenRows hiddenRows = new HiddenRows(this);
@@ -72,6 +74,8 @@ public final class Stores implements AutoCloseable {
         this.opened = new Opened<>(this.settings, Store::close, AN_HOUR_LATER);
         this.caches = new Opened<>(this.settings, TableCache::awaitUpkeep, AN_HOUR_LATER);
         this.ownLocations = new OwnLocations(location -> find(FileStore.Provider.class, location), this.settings);
+        this.watches = new LogWatches(
+                this.settings, tenancy -> (LogStore.Provider) providerOf(tenancy), tenancy -> (LogStore) opened.get(tenancy, this::open));
     }
 
     /**
@@ -97,6 +101,10 @@ public final class Stores implements AutoCloseable {
 
     public OwnLocations ownLocations() {
         return ownLocations;
+    }
+
+    public LogWatches watches() {
+        return watches;
     }
 
     public LogStore log(Table table, Source source) {
@@ -399,11 +407,15 @@ public final class Stores implements AutoCloseable {
         return expected.cast(store);
     }
 
-    /** Every store is opened here, so no worker or engine can forget the list. */
     private Store open(Tenancy tenancy) {
+        return providerOf(tenancy).open(tenancy, settings);
+    }
+
+    /** Every store is opened or watched through this, so no worker or engine can forget the list. */
+    private StoreProvider<?> providerOf(Tenancy tenancy) {
         allowedLocations()
                 .require(tenancy.table(), tenancy.source(), tenancy.location().text());
-        return provider(tenancy.kind(), tenancy.location()).open(tenancy, settings);
+        return provider(tenancy.kind(), tenancy.location());
     }
 
     private static StoreProvider<?> provider(SourceKind kind, Location location) {
@@ -431,6 +443,7 @@ public final class Stores implements AutoCloseable {
 
     @Override
     public void close() {
+        watches.close();
         caches.all().forEach(TableCache::awaitUpkeep);
         opened.all().forEach(Store::close);
         opened.clear();

@@ -156,6 +156,7 @@ final class Publishing implements AutoCloseable {
 
     private Result publish(Table table) {
         Source log = table.source(source);
+        tellWatch(table, List.of());
         int lanes = log.lanes().count();
         if (share.isPresent() ? block.last() >= lanes : block.last() != lanes - 1) {
             return Result.LANES_ADDED;
@@ -382,7 +383,19 @@ final class Publishing implements AutoCloseable {
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
         List<Change> changes = new ArrayList<>(List.of(publish));
         killing.ifPresent(changes::add);
-        return isSaved(turn.commit(table, changes, Step.PUBLISHED, records, what));
+        boolean saved = isSaved(turn.commit(table, changes, Step.PUBLISHED, records, what));
+        if (saved) {
+            tellWatch(table, ranges);
+        }
+        return saved;
+    }
+
+    private void tellWatch(Table table, List<LaneRange> published) {
+        Source log = table.source(source);
+        context.stores()
+                .watches()
+                .of(table, log)
+                .ifPresent(watch -> watch.published(LaneRange.appended(log.lanes(), published)));
     }
 
     private boolean isEditSaved(Optional<Problem> refusal) {

@@ -76,6 +76,10 @@ public record Tenancy(
                 catalogId, table, source.tableId(), source.source(), source.kind(), new Location(source.location()));
     }
 
+    public Tenancy with(@Nullable String newIdentity) {
+        return new Tenancy(catalogId, table, tableId, source, kind, location, newIdentity, restoredAt);
+    }
+
     /** The name of the directory that holds this source's data. No other source of any catalog has the same name. */
     public String directoryName() {
         return catalogId + "-" + tableId + "-" + source;

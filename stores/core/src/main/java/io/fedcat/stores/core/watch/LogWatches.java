@@ -1,0 +1,184 @@
+package io.fedcat.stores.core.watch;
+
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogWatch;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.location.Tenancy;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link LogWatch}es of one {@code Stores}. A log is watched by its provider if that can, and is polled otherwise. Watches follow new settings. */
+public final class LogWatches implements AutoCloseable {
+    private record Key(long tableId, String source, String location) {
+        static Key of(Table table, Source log) {
+            return new Key(table.id(), log.name(), log.location());
+        }
+    }
+
+    private final StoreSettings settings;
+    private final Function<Tenancy, LogStore.Provider> providers;
+    private final Function<Tenancy, LogStore> stores;
+    private final Map<Key, Following> watches = new ConcurrentHashMap<>();
+    private @Nullable Running running;
+    private boolean closed;
+
+    /** @param providers refuses a location that this process may not use */
+    public LogWatches(
+            StoreSettings settings,
+            Function<Tenancy, LogStore.Provider> providers,
+            Function<Tenancy, LogStore> stores) {
+        this.settings = settings;
+        this.providers = providers;
+        this.stores = stores;
+    }
+
+    /**
+     * Watches a log until the result is closed. It neither blocks nor fails: a log that cannot be watched is told as {@code CHANGED}. Watch
+     * anew when the table is replaced or restored, or the source gets another location.
+     */
+    public LogWatch watch(Table table, Source log, LogWatch.Listener listener) {
+        Following watch = new Following(Key.of(table, log), Tenancy.of(table, log), log.lanes(), listener);
+        watch.follow(running().polled);
+        watches.put(watch.key, watch);
+        return watch;
+    }
+
+    /** The newest watch of this log that is still open. Publishers tell it what they publish. */
+    public Optional<LogWatch> of(Table table, Source log) {
+        return Optional.ofNullable(watches.get(Key.of(table, log)));
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+            if (running != null) {
+                running.stop();
+            }
+        }
+        watches.values().forEach(Following::close);
+    }
+
+    private synchronized Running running() {
+        if (running == null) {
+            running = new Running();
+            if (closed) {
+                running.stop();
+            }
+        }
+        return running;
+    }
+
+    private static Thread daemon(Runnable task) {
+        Thread thread = new Thread(task, "fedcat-log-watch");
+        thread.setDaemon(true);
+        return thread;
+    }
+
+    /** The threads, which a process that watches nothing does without. */
+    private final class Running {
+        private final ExecutorService threads = Executors.newCachedThreadPool(LogWatches::daemon);
+        private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(LogWatches::daemon);
+        private final PolledLogs polled = new PolledLogs(threads);
+        private Object followedSettings = settings.all();
+
+        Running() {
+            long tick = PolledLogs.TICK.toNanos();
+            var unused = timer.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.NANOSECONDS);
+        }
+
+        @SuppressWarnings("ReferenceEquality") // The settings are the same object until they change.
+        private void tick() {
+            try {
+                polled.tick();
+                Object all = settings.all();
+                if (all != followedSettings) {
+                    followedSettings = all;
+                    watches.values().forEach(watch -> watch.follow(polled));
+                }
+            } catch (RuntimeException e) {
+                System.getLogger(LogWatches.class.getName())
+                        .log(System.Logger.Level.WARNING, "Could not look at the logs", e);
+            }
+        }
+
+        void stop() {
+            timer.shutdown();
+            threads.shutdown();
+        }
+    }
+
+    /** A watch that is made anew when the settings of its location change. */
+    private final class Following implements LogWatch {
+        private final Key key;
+        private final Tenancy tenancy;
+        private final Listener listener;
+        private LaneBounds published;
+        private Map<String, String> ownSettings = Map.of();
+        private @Nullable LogWatch watch;
+        private boolean isClosed;
+
+        Following(Key key, Tenancy tenancy, LaneBounds published, Listener listener) {
+            this.key = key;
+            this.tenancy = tenancy;
+            this.published = published;
+            this.listener = listener;
+        }
+
+        synchronized void follow(PolledLogs polled) {
+            Map<String, String> own = Map.copyOf(settings.at(tenancy.location()));
+            LogWatch old = watch;
+            if (!isClosed && (old == null || !own.equals(ownSettings))) {
+                ownSettings = own;
+                watch = byProvider()
+                        .orElseGet(() -> polled.watch(
+                                published, bounds -> stores.apply(tenancy.with(bounds.identity())), listener));
+                if (old != null) {
+                    old.close();
+                }
+            }
+        }
+
+        private Optional<LogWatch> byProvider() {
+            try {
+                return providers.apply(tenancy).watch(tenancy.location(), settings, published, listener);
+            } catch (RuntimeException | LinkageError toldByEachPoll) {
+                return Optional.empty();
+            }
+        }
+
+        @Override
+        public synchronized void published(LaneBounds bounds) {
+            published = bounds;
+            if (watch != null) {
+                watch.published(bounds);
+            }
+        }
+
+        @Override
+        public synchronized Optional<LaneVector> ends() {
+            return watch == null ? Optional.empty() : watch.ends();
+        }
+
+        @Override
+        public synchronized void close() {
+            isClosed = true;
+            watches.remove(key, this);
+            if (watch != null) {
+                watch.close();
+                watch = null;
+            }
+        }
+    }
+}
