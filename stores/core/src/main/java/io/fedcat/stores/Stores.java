@@ -74,8 +74,8 @@ public final class Stores implements AutoCloseable {
         this.opened = new Opened<>(this.settings, Store::close, AN_HOUR_LATER);
         this.caches = new Opened<>(this.settings, TableCache::awaitUpkeep, AN_HOUR_LATER);
         this.ownLocations = new OwnLocations(location -> find(FileStore.Provider.class, location), this.settings);
-        this.watches = new LogWatches(
-                this.settings, tenancy -> (LogStore.Provider) providerOf(tenancy), tenancy -> (LogStore) opened.get(tenancy, this::open));
+        this.watches = new LogWatches(this.settings, tenancy -> (LogStore.Provider) providerOf(tenancy), tenancy ->
+                (LogStore) opened.get(tenancy, this::open));
     }
 
     /**
