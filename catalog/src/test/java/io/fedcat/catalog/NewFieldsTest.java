@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetNewFields;
 import io.fedcat.model.error.ErrorCode;
@@ -53,8 +54,50 @@ class NewFieldsTest {
         f.save(adding("more", "more"));
     }
 
+    @Test
+    void noKeyIsLeftOutThatAMovedRestMayHold() {
+        set("email");
+        f.save(f.alter(reading("rest", "record_rest()")));
+        f.publish("log", 0, 10);
+        f.save(f.alter(Fixture.add("early"), Fixture.add("coupon"), Fixture.add("email"), Fixture.add("own", true)));
+        f.save(f.alter(new SchemaEdit.Drop("early")));
+        f.save(f.copy("log", 0, 10));
+
+        f.refuse(ErrorCode.BAD_MAPPING, f.alter(new SchemaEdit.Drop("coupon")), "Drop 'rest' first");
+        f.refuse(ErrorCode.BAD_MAPPING, setting("email", "phone"), "'phone'", "Drop 'rest' first");
+        f.refuse(ErrorCode.BAD_MAPPING, f.alter(new SchemaEdit.Remap("rest", "log", "other")), "go on reading");
+        f.save(f.alter(new SchemaEdit.Remap("pallets", "log", "phone")));
+        f.refuse(ErrorCode.BAD_MAPPING, f.alter(new SchemaEdit.Drop("pallets")), "'phone'");
+        f.save(f.alter(new SchemaEdit.Remap("coupon", "log", "record_header(coupon)")));
+        f.refuse(ErrorCode.BAD_MAPPING, f.alter(new SchemaEdit.Drop("coupon")), "Drop 'rest' first");
+
+        set("email", "weight");
+        f.save(f.alter(new SchemaEdit.Drop("price"), new SchemaEdit.Drop("email"), new SchemaEdit.Drop("own")));
+        f.save(f.alter(new SchemaEdit.Drop("coupon"), new SchemaEdit.Drop("rest")));
+    }
+
+    @Test
+    void theRestOfADetachedLogStillCounts() {
+        set();
+        f.save(f.alter(reading("rest", "record_rest()")));
+        f.publish("log", 0, 10);
+        f.save(f.copy("log", 0, 10));
+        f.save(f.alter(Fixture.add("coupon")));
+        f.save(new DetachSource(EVENTS, f.schemaId(), "log"));
+
+        f.refuse(ErrorCode.BAD_MAPPING, f.alter(new SchemaEdit.Drop("coupon")), "Drop 'rest' first");
+    }
+
+    private static SchemaEdit reading(String column, String field) {
+        return new SchemaEdit.Add(column, ColumnType.parse("string"), false, 0, field, null, false);
+    }
+
+    private SetNewFields setting(String... known) {
+        return new SetNewFields(EVENTS, f.schemaId(), "log", NewFields.Policy.ADD, List.of(known));
+    }
+
     private void set(String... known) {
-        f.save(new SetNewFields(EVENTS, f.schemaId(), "log", NewFields.Policy.ADD, List.of(known)));
+        f.save(setting(known));
     }
 
     private AddFields adding(String column, String field) {

@@ -136,6 +136,27 @@ class NewFieldsLongIT extends OnALog {
                 "2,,{coupon:1.10;in:{a:[1; é];b:x}}",
                 "3,2.0,",
                 "4,,");
+
+        run("schema drop-column @ coupon").assertFailed(ExitCode.REFUSED, "Drop 'other_fields' first");
+        run("schema add-column @ old_fields string").text();
+        run(
+                        "sql",
+                        "UPDATE %s SET old_fields = json_merge_patch(other_fields, '{\"coupon\": null}') WHERE other_fields IS NOT NULL"
+                                .formatted(table))
+                .text();
+        run("schema drop-column @ other_fields").text();
+        run("schema drop-column @ coupon").text();
+        run("schema add-column @ other_fields string --field record_rest()").text();
+        send(json("{'id': 5, 'coupon': 2, 'more': 1}"));
+        run("publisher @ --once").text();
+        assertRows(
+                "id, json_keys(old_fields)::text AS old, json_keys(other_fields)::text AS rest",
+                "id,old,rest",
+                "1,,",
+                "2,[in],",
+                "3,,",
+                "4,,",
+                "5,,[more]");
     }
 
     @Test

@@ -61,6 +61,9 @@ final class Alters {
         boolean movesKeys = alter.edits().stream()
                 .anyMatch(edit -> edit instanceof SchemaEdit.Drop || edit instanceof SchemaEdit.Remap);
         editing.define(source -> movesKeys ? NewFieldRules.rereadingTheRest(source, draft.version()) : source);
+        if (movesKeys && draft.level().has(FormatLevel.LEVEL_18)) {
+            MovedRests.requireNoneHoldsADropped(state, draft.get(alter.table()).table());
+        }
         return new History.Note("alter", 0, Summaries.firstFew(done));
     }
 

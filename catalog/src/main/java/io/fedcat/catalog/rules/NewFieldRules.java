@@ -36,6 +36,7 @@ final class NewFieldRules {
         Table table = state.table();
         SchemaFit.requireReplaceable(table, set.schemaId(), draft.version());
         Source log = with(table.source(set.source()), set.newFields(), set.knownFields());
+        MovedRests.requireNoneHoldsAKnown(state, log, set.knownFields());
         log = rereadingTheRest(log, draft.version());
         draft.define(withDropped(state.with(Definitions.redefined(
                 table,
