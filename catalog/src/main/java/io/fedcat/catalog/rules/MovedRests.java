@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MovedRests {
     /** @param log null if it is detached */
-    private record Rest(Column column, String name, @Nullable Source log) {}
+    private record Rest(
+            Column column, String name, @Nullable Source log) {}
 
     private MovedRests() {}
 
@@ -124,8 +125,10 @@ final class MovedRests {
         Source log = rest.log();
         if (log != null
                 && fieldOf(log, dropped.id())
-                        .filter(field -> field.choice().exposed() && field.choice().since() > addedAt(table, rest))
-                        .filter(field -> !isKnown(log, LogField.parse(field.name()).path()))
+                        .filter(field ->
+                                field.choice().exposed() && field.choice().since() > addedAt(table, rest))
+                        .filter(field ->
+                                !isKnown(log, LogField.parse(field.name()).path()))
                         .isPresent()) {
             throw mayHold(rest, dropped.name());
         }
