@@ -69,7 +69,9 @@ class NewFieldsLongIT extends OnALog {
                 "schema.registry.url",
                 "http://127.0.0.1:" + registry.getAddress().getPort(),
                 "schema.registry.unknown.schema.wait.ms",
-                "7000");
+                "7000",
+                "schema.registry.renamed.fields",
+                "none");
         System.setProperty(
                 StoreSettings.PROPERTY,
                 Files.write(dir.resolve("stores.json"), Json.write(Map.of("kafka://" + kafka.addresses(), settings)))

@@ -1,11 +1,9 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.data.error.StoreException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,24 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class SubjectHistory {
     /** For so long it is believed that no later version exists. A newer writer's own schema needs no history to be read. */
     private static final Duration END_KEPT_FOR = Duration.ofMinutes(1);
-
-    /** Which refusals of the versions a reader cannot take for their end. */
-    enum Need {
-        /** It only names fields. */
-        NONE,
-        /** Avro, whose renames show in the writer's own schema unless a column has the later name. A gateway may offer only ids. */
-        IF_OFFERED,
-        /** Protobuf, whose renames show nowhere else. */
-        ALWAYS;
-
-        boolean minds(RegistryClient.@Nullable Failure refusal) {
-            return refusal != null
-                    && this != NONE
-                    && (this == ALWAYS
-                            || refusal.status == HttpURLConnection.HTTP_UNAUTHORIZED
-                            || refusal.status == HttpURLConnection.HTTP_FORBIDDEN);
-        }
-    }
 
     private final RegistrySchemas registry;
     private final String subject;
@@ -52,15 +32,19 @@ final class SubjectHistory {
         endKeptUntilNanos = System.nanoTime();
     }
 
-    /** @param probe throws unless the registry gives a schema by its id */
-    synchronized Optional<WriterSchema> at(int index, Need need, Runnable probe) {
-        while (index >= versions.size() && (System.nanoTime() - endKeptUntilNanos >= 0 || need.minds(refusal))) {
+    /**
+     * @param isNeeded whether a value depends on them, so that no refusal may be taken for their end
+     * @param probe throws unless the registry gives a schema by its id
+     */
+    synchronized Optional<WriterSchema> at(int index, boolean isNeeded, Runnable probe) {
+        while (index >= versions.size()
+                && (System.nanoTime() - endKeptUntilNanos >= 0 || (isNeeded && refusal != null))) {
             Optional<WriterSchema> version = nextIfOffered(probe);
-            if (need.minds(refusal)) {
+            if (isNeeded && refusal != null) {
                 throw new StoreException(
                         "expected the versions of the subject '%.200s', which tell whether a field was renamed. Let the registry's login read them, or set schema.registry.renamed.fields to 'none' if no producer renames one"
                                 .formatted(subject),
-                        Objects.requireNonNull(refusal));
+                        refusal);
             }
             version.ifPresent(versions::add);
             if (version.isEmpty()) {

@@ -129,13 +129,9 @@ final class WriterSchemas {
                     .orElseThrow(() ->
                             new StoreException("expected the registry to still have a schema that it had; found none"));
         };
-        SubjectHistory.Need need = onlyNames || NONE.equals(ofRegistry.get("renamed.fields"))
-                ? SubjectHistory.Need.NONE
-                : own.schema() instanceof WriterSchema.Protobuf
-                        ? SubjectHistory.Need.ALWAYS
-                        : SubjectHistory.Need.IF_OFFERED;
+        boolean isNeeded = !onlyNames && !NONE.equals(ofRegistry.get("renamed.fields"));
         return Stream.iterate(0, index -> index + 1)
-                .map(index -> history.at(index, need, probe))
+                .map(index -> history.at(index, isNeeded, probe))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get);
     }

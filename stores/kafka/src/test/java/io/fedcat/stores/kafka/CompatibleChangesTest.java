@@ -211,6 +211,28 @@ class CompatibleChangesTest {
         assertThat(TopicSamplerTest.read(schemas, record, "weight", "long")).isEqualTo(80L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"404, 404", "405, 405", "501, 501"})
+    void aLaterAvroNameWaitsWhileTheVersionsAreWithheld(int status, int code) {
+        String schema = "{'type': 'record', 'name': 'R', 'fields': [{%s, 'type': 'long'}]}";
+        var record = StandInRegistry.record(registry.add(parse(schema.formatted("'name': 'weight'"))), new byte[] {14});
+        registry.add(parse(schema.formatted("'name': 'kg', 'aliases': ['weight']")));
+        registry.meddling = request -> request.getRequestURI().getPath().startsWith("/subjects")
+                ? new StandInRegistry.Answer(status, Map.of("error_code", code))
+                : null;
+        WriterSchemas schemas = registry.schemas();
+
+        assertThat(TopicSamplerTest.read(schemas, record, "weight", "long")).isEqualTo(7L);
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> TopicSamplerTest.read(schemas, record, "kg", "long"))
+                .withStackTraceContaining("schema.registry.renamed.fields");
+        assertThat(TopicSamplerTest.read(
+                        registry.schemas("schema.registry.renamed.fields", "none"), record, "other", "long"))
+                .isNull();
+        registry.meddling = request -> null;
+        assertThat(TopicSamplerTest.read(schemas, record, "kg", "long")).isEqualTo(7L);
+    }
+
     @Test
     void anAvroAliasIsReadByEitherName() {
         String schema =

@@ -188,7 +188,7 @@ class RegistryContractTest {
     }
 
     @Test
-    void aThrottledOrForbiddenHistoryMakesNoColumnNullButOneThatIsNotOfferedStopsNoAvro() {
+    void aThrottledForbiddenOrUnofferedHistoryMakesNoColumnNull() {
         registry.add(OF_LONG);
         Supplier<@Nullable Object> absent = () ->
                 TopicSamplerTest.read(registry.schemas(), StandInRegistry.record(1, new byte[] {14}), "other", "long");
@@ -204,6 +204,11 @@ class RegistryContractTest {
 
         registry.meddling =
                 request -> request.getRequestURI().getPath().startsWith("/subjects") ? new Answer(404, "no") : null;
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(absent::get)
+                .withStackTraceContaining("versions of the subject 'events-value'");
+
+        registry.meddling = request -> null;
         assertThat(absent.get()).isNull();
     }
 
