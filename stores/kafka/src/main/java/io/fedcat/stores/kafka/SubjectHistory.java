@@ -18,7 +18,7 @@ final class SubjectHistory {
     private int next = 1;
 
     /** Why the last request for the next version gave none, unless there is none. */
-    private RegistryClient.@Nullable Failure refusal;
+    private @Nullable StoreException refusal;
 
     private long endKeptUntilNanos = System.nanoTime();
 
@@ -59,7 +59,11 @@ final class SubjectHistory {
         for (boolean isUp = false; ; isUp = true) {
             try {
                 Optional<WriterSchema> version = next();
-                refusal = null;
+                // A writer's schema is a version of some subject, so this is not that one, or the registry lags.
+                refusal = version.isEmpty() && versions.isEmpty()
+                        ? new StoreException(
+                                "found no such subject. If producers name subjects after their records, set value.subject.name.strategy or key.subject.name.strategy as they do")
+                        : null;
                 return version;
             } catch (RegistryClient.Failure e) {
                 if (e.isOverload()) {

@@ -105,6 +105,8 @@ class AvroRecordsTest {
         RecordedProducer.answer(registry, "/", 404, RecordedProducer.UNKNOWN_SCHEMA);
         registry.start();
         RecordDecoder records = records(Map.of(
+                "schema.registry.renamed.fields",
+                "none",
                 "schema.registry.url",
                 "http://localhost:" + registry.getAddress().getPort()));
         try {

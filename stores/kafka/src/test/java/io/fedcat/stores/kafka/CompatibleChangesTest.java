@@ -212,7 +212,7 @@ class CompatibleChangesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"404, 404", "405, 405", "501, 501"})
+    @CsvSource({"404, 404", "404, 40401", "405, 405", "501, 501"})
     void aLaterAvroNameWaitsWhileTheVersionsAreWithheld(int status, int code) {
         String schema = "{'type': 'record', 'name': 'R', 'fields': [{%s, 'type': 'long'}]}";
         var record = StandInRegistry.record(registry.add(parse(schema.formatted("'name': 'weight'"))), new byte[] {14});

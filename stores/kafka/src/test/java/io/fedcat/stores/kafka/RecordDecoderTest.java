@@ -217,7 +217,7 @@ class RecordDecoderTest {
         register("/schemas/ids/87", Map.of("schema", """
         {"type": "record", "name": "R", "fields": [{"name": "parts", "type": {"type": "map", "values": %s}}]}""".formatted(OTHER)));
         Object found = TopicSamplerTest.read(
-                TestSchemas.of(Map.of("schema.registry.url", url())),
+                schemas(),
                 AvroRecordsTest.at(0, 0, join(id(87), new byte[] {2, 6, 'a', '.', 'b', 14, 0})),
                 "parts.a.b",
                 "struct<id: long>");
@@ -257,7 +257,7 @@ class RecordDecoderTest {
                         new io.fedcat.model.schema.Schema(1, List.of(added)),
                         List.of(log)),
                 log);
-        RecordDecoder decoder = new RecordDecoder(columns, TestSchemas.of(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(columns, schemas());
 
         for (byte[] value :
                 List.of(join(id(83), HexFormat.of().parseHex("000a020863")), join(id(84), new byte[] {0}))) {
@@ -272,7 +272,7 @@ class RecordDecoderTest {
     void aChainOfAvroRecordsIsReadUpToItsLimit(String field) {
         register("/schemas/ids/85", Map.of("schema", """
         {"type": "record", "name": "E", "fields": [{"name": "cause", "type": ["null", "E"]}]}"""));
-        WriterSchemas schemas = TestSchemas.of(Map.of("schema.registry.url", url()));
+        WriterSchemas schemas = schemas();
         IntConsumer readChain = depth -> TopicSamplerTest.read(
                 schemas,
                 AvroRecordsTest.at(0, 0, join(id(85), HexFormat.of().parseHex("02".repeat(depth) + "00"))),
@@ -296,7 +296,7 @@ class RecordDecoderTest {
                 new io.fedcat.model.schema.Schema(1, key, new UpsertSpec(List.of(), null, 0).in(plain), plain.layout());
         Projection columns = ChangeRecords.of(new Table(TableName.parse("a.b"), 1, 1, keyed, List.of(log)), log)
                 .decoded();
-        RecordDecoder decoder = new RecordDecoder(columns, TestSchemas.of(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(columns, schemas());
 
         assertThat(AvroRecordsTest.decode(
                                 decoder,
@@ -325,7 +325,7 @@ class RecordDecoderTest {
     @Test
     void aUnionOfRecordsIsProposedWithTheFieldsOfAll() {
         register("/schemas/ids/82", Map.of("schema", "[%s, %s]".formatted(OTHER, MEANT)));
-        TopicSampler sampler = new TopicSampler(TestSchemas.of(Map.of("schema.registry.url", url())));
+        TopicSampler sampler = new TopicSampler(schemas());
         sampler.add(new KafkaRecord.Consumed(AvroRecordsTest.at(0, 0, join(id(82), new byte[] {0, 2}))));
 
         assertThat(sampler.result(1).valueFields()).containsOnlyKeys("id", "a", "b", "c", "d");
@@ -400,7 +400,7 @@ class RecordDecoderTest {
         register("/schemas/ids/73", Map.of("schema", "\"string\""));
         Projection columns =
                 EVENTS.add(9, "outside", type).map("outside", field).only("id", "outside");
-        RecordDecoder decoder = new RecordDecoder(columns, TestSchemas.of(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(columns, schemas());
         RecordHeaders headers = new RecordHeaders();
         headers.add("trace", "0".getBytes(UTF_8)).add("trace", "1000".getBytes(UTF_8));
 
@@ -441,10 +441,7 @@ class RecordDecoderTest {
 
     private @Nullable Object readProtobuf(String hex, String field, String type) {
         return TopicSamplerTest.read(
-                TestSchemas.of(Map.of("schema.registry.url", url())),
-                AvroRecordsTest.at(0, 0, join(id(83), HexFormat.of().parseHex("00" + hex))),
-                field,
-                type);
+                schemas(), AvroRecordsTest.at(0, 0, join(id(83), HexFormat.of().parseHex("00" + hex))), field, type);
     }
 
     private String url() {
@@ -459,8 +456,13 @@ class RecordDecoderTest {
         return read(record);
     }
 
+    /** This registry has no subjects for the topic. */
+    private WriterSchemas schemas() {
+        return TestSchemas.of(Map.of("schema.registry.url", url(), "schema.registry.renamed.fields", "none"));
+    }
+
     private List<?> read(ConsumerRecord<byte[], byte[]> record) {
-        RecordDecoder decoder = new RecordDecoder(EVENTS.all(), TestSchemas.of(Map.of("schema.registry.url", url())));
+        RecordDecoder decoder = new RecordDecoder(EVENTS.all(), schemas());
         return AvroRecordsTest.decode(decoder, EVENTS.all(), record).values();
     }
 

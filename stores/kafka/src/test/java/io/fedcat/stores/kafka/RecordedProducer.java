@@ -46,6 +46,8 @@ final class RecordedProducer implements AutoCloseable {
 
     WriterSchemas schemas() {
         return TestSchemas.of(Map.of(
+                "schema.registry.renamed.fields",
+                "none",
                 "schema.registry.url",
                 "http://localhost:" + registry.getAddress().getPort()));
     }

@@ -93,6 +93,8 @@ final class Deployment implements AutoCloseable {
         Map<String, String> schemas = Map.of(
                 "schema.registry.url",
                 standIns.url(),
+                "schema.registry.renamed.fields",
+                "none",
                 "avro.schema.directory",
                 Files.createDirectories(avroSchemas()).toString());
         Files.write(

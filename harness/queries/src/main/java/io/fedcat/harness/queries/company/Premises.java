@@ -95,6 +95,8 @@ final class Premises {
                 Map.of(
                         "schema.registry.url",
                         startRegistry(testbed.eventLoop(), topics),
+                        "schema.registry.renamed.fields",
+                        "none",
                         "avro.schema.directory",
                         "none"));
         settings.put(s3.location(), slowS3.inFrontOf(s3.settings()));
