@@ -17,6 +17,8 @@ import io.fedcat.model.table.TableName;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ public final class Projection {
     private @Nullable JsonRecords json;
 
     private final Undecodable undecodable;
+    private final Consumer<BiConsumer<LogField, ColumnType>> mapped;
 
     private Projection(Table table, Source source, List<Column> columns, List<Field> fields) {
         this(table, source, columns, fields, null, false);
@@ -100,6 +103,13 @@ public final class Projection {
         this.rest = logFields.stream().anyMatch(field -> field.format() == LogField.Format.RECORD_REST)
                 ? new FieldUse(table, source)
                 : null;
+        this.mapped = action -> {
+            for (int i = 0; i < source.mapping().size(); i++) {
+                action.accept(
+                        LogField.of(table, source.mapping().get(i)),
+                        table.schema().columns().get(i).type());
+            }
+        };
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
         this.undecodable = Undecodable.STOP;
         this.types = columns.stream().map(Column::type).toList();
@@ -111,6 +121,7 @@ public final class Projection {
         this.through = null;
         this.looksIntoPayload = whole.looksIntoPayload;
         this.isOfKey = true;
+        this.mapped = whole.mapped;
         this.rest = null;
         this.stampPrefix = whole.stampPrefix;
         this.table = whole.table;
@@ -152,6 +163,7 @@ public final class Projection {
         this.through = same.through;
         this.looksIntoPayload = same.looksIntoPayload;
         this.isOfKey = same.isOfKey;
+        this.mapped = same.mapped;
         this.rest = same.rest;
     }
 
@@ -304,6 +316,11 @@ public final class Projection {
     /** What the names of a log's fields say. */
     public List<LogField> logFields() {
         return logFields;
+    }
+
+    /** Gives what each column of the table reads in its log, also those that are left out here. */
+    public void forEachMapped(BiConsumer<LogField, ColumnType> action) {
+        mapped.accept(action);
     }
 
     /** Some columns, by their places here, that lie in a record's key. They are read from a key as others are from a value. */

@@ -100,6 +100,7 @@ final class AvroRecords {
 
     /** A bare string, say, would otherwise be a row of nulls. */
     private Step ofRoot(Schema schema, BitSet later, Renames renames) {
+        renames.requireVersionsIfTwoColumnsShareAField();
         if (schema.isUnion()) {
             return oneOf(schema.getTypes().stream()
                     .map(branch -> ofRoot(branch, later, renames))

@@ -14,6 +14,7 @@ import io.fedcat.data.row.DecodingTurn;
 import io.fedcat.data.row.JsonRecords;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.Undecodable;
+import io.fedcat.model.table.LogField;
 import io.fedcat.stores.propose.DeclaredFields;
 import io.fedcat.stores.propose.FieldWatch;
 import java.io.IOException;
@@ -208,8 +209,11 @@ final class RecordDecoder {
 
     private Named withRenames(SchemaName name, WriterSchema schema) {
         boolean onlyNames = columns.undecodable() instanceof FieldWatch watch && watch.wantsJson();
-        return new Named(
-                name, schema, new Renames(schema, () -> schemas.history(name, part, schema.recordName(), onlyNames)));
+        RenameCandidates candidates = schema instanceof WriterSchema.Avro written
+                ? new RenameCandidates(written.schema(), columns, part.equals("key") ? LogField.Part.RECORD_KEY : LogField.Part.VALUE)
+                : null;
+        Renames.History history = areNeeded -> schemas.history(name, part, schema.recordName(), areNeeded && !onlyNames);
+        return new Named(name, schema, new Renames(schema, history, candidates));
     }
 
     /** Begins the wait for the schemas that a later record seems to name. Returns whether that is of use for more records. */

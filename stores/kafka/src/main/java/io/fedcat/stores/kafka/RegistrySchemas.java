@@ -77,6 +77,20 @@ final class RegistrySchemas {
                 .orElse(List.of());
     }
 
+    /** The subjects that have this schema as a version. None are known if the registry refuses to say. */
+    List<String> subjectsOf(SchemaName.Id id) {
+        try {
+            return client.get(id.path() + "/subjects?deleted=true", String[].class)
+                    .map(subjects -> Stream.of(subjects).distinct().toList())
+                    .orElse(List.of());
+        } catch (RegistryClient.Failure e) {
+            if (e.isOverload()) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
+
     private Optional<Found> at(String path, @Nullable String subject) {
         return client.get(path, Reply.class)
                 .map(reply -> new Found(parse(reply, path, subjectOf(reply, subject)), reply.subject()));

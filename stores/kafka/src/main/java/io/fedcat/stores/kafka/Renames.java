@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -25,13 +24,31 @@ import org.jspecify.annotations.Nullable;
 final class Renames {
     private static final Pattern NAME = Pattern.compile("\\w+");
 
+    /** The versions of the writer's subject, oldest first. */
+    interface History {
+        /** @param areNeeded whether to throw at a refusal, and not to end there */
+        Stream<WriterSchema> versions(boolean areNeeded);
+    }
+
     private final WriterSchema writer;
-    private final Supplier<Stream<WriterSchema>> history;
+    private final History history;
+
+    /** Absent for Protobuf, where no schema shows by itself that two columns read one field. */
+    private final @Nullable RenameCandidates candidates;
+
     private final Map<Map.Entry<Descriptor, String>, Optional<FieldDescriptor>> resolved = new HashMap<>();
 
-    Renames(WriterSchema writer, Supplier<Stream<WriterSchema>> history) {
+    Renames(WriterSchema writer, History history, @Nullable RenameCandidates candidates) {
         this.writer = writer;
         this.history = history;
+        this.candidates = candidates;
+    }
+
+    /** Throws if this writer shows that the table needs the versions for the records of earlier ones, and they are refused. */
+    void requireVersionsIfTwoColumnsShareAField() {
+        if (candidates != null && candidates.readsAFieldByTwoNames()) {
+            history.versions(true).forEach(version -> {});
+        }
     }
 
     /** The writer's field that a column reads by this name. */
@@ -43,7 +60,7 @@ final class Renames {
         }
         return resolved.computeIfAbsent(
                         Map.entry(type, name),
-                        unseen -> history.get()
+                        unseen -> history.versions(true)
                                 .map(version -> messageIn(version, type).map(other -> other.findFieldByName(name)))
                                 .filter(Optional::isPresent)
                                 .findFirst()
@@ -57,7 +74,7 @@ final class Renames {
         if (own.isPresent() || !NAME.matcher(name).matches() || record.getProp("connect.name") != null) {
             return own.orElse(null);
         }
-        return history.get()
+        return history.versions(candidates == null || candidates.areIn(record))
                 .map(version -> recordIn(version, record).flatMap(other -> withName(other, name)))
                 .filter(Optional::isPresent)
                 .findFirst()
@@ -71,7 +88,7 @@ final class Renames {
     Stream<String> namesOf(FieldDescriptor field) {
         Descriptor type = field.getContainingType();
         List<String> names = new ArrayList<>(List.of(field.getName()));
-        for (Iterator<WriterSchema> versions = history.get().iterator(); versions.hasNext(); ) {
+        for (Iterator<WriterSchema> versions = history.versions(true).iterator(); versions.hasNext(); ) {
             WriterSchema version = versions.next();
             messageIn(version, type)
                     .flatMap(other -> sameIn(other, field))

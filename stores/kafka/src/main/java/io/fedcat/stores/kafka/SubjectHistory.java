@@ -32,6 +32,11 @@ final class SubjectHistory {
         endKeptUntilNanos = System.nanoTime();
     }
 
+    /** Whether the registry says that it has no such subject. */
+    synchronized boolean isMissing(Runnable probe) {
+        return at(0, false, probe).isEmpty() && !(refusal instanceof RegistryClient.Failure);
+    }
+
     /**
      * @param isNeeded whether a value depends on them, so that no refusal may be taken for their end
      * @param probe throws unless the registry gives a schema by its id
@@ -42,14 +47,13 @@ final class SubjectHistory {
             Optional<WriterSchema> version = nextIfOffered(probe);
             if (isNeeded && refusal != null) {
                 throw new StoreException(
-                        "expected the versions of the subject '%.200s', which tell whether a field was renamed. Let the registry's login read them, or set schema.registry.renamed.fields to 'none' if no producer renames one"
+                        "expected the versions of the subject '%.200s', since a record lacks a column's field and only they tell whether it was renamed. Let the registry's login and any gateway give them, or set schema.registry.renamed.fields to 'none' if no producer renames one"
                                 .formatted(subject),
                         refusal);
             }
             version.ifPresent(versions::add);
-            if (version.isEmpty()) {
-                endKeptUntilNanos = System.nanoTime() + END_KEPT_FOR.toNanos();
-            }
+            // An end that was only a refusal must not hide the versions after this one.
+            endKeptUntilNanos = System.nanoTime() + (version.isEmpty() ? END_KEPT_FOR.toNanos() : 0);
         }
         return index < versions.size() ? Optional.of(versions.get(index)) : Optional.empty();
     }

@@ -9,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +38,7 @@ final class WriterSchemas {
     private final @Nullable String topic;
     private final Map<Asked, RegistrySchemas.Found> found = new ConcurrentHashMap<>();
     private final Map<String, SubjectHistory> histories = new ConcurrentHashMap<>();
+    private final Map<SchemaName, Optional<String>> listedSubjects = new ConcurrentHashMap<>();
 
     /** When each name that the registry has not confirmed was first met. Its schema was registered before that, if ever. */
     private final Map<SchemaName, Long> metAtNanos = new ConcurrentHashMap<>();
@@ -107,9 +109,9 @@ final class WriterSchemas {
     /**
      * The versions of the subject that a schema belongs to, oldest first. They are fetched as the stream is used.
      *
-     * @param onlyNames whether no value depends on them, so that they may end at a refusal
+     * @param areNeeded whether a value depends on them, so that they may not end at a refusal
      */
-    Stream<WriterSchema> history(SchemaName name, String part, String recordName, boolean onlyNames) {
+    Stream<WriterSchema> history(SchemaName name, String part, String recordName, boolean areNeeded) {
         RegistrySchemas.Found own = name instanceof SchemaName.Registered registered
                 ? found.get(new Asked(registered, subjectOf(part)))
                 : null;
@@ -122,18 +124,42 @@ final class WriterSchemas {
         String usual = strategy.equals("RecordNameStrategy")
                 ? recordName
                 : topic + "-" + (strategy.equals("TopicRecordNameStrategy") ? recordName : part);
-        SubjectHistory history = histories.computeIfAbsent(
-                Objects.requireNonNullElse(own.subject(), usual), subject -> new SubjectHistory(registry, subject));
         Runnable probe = () -> {
             var unused = fetch(new Asked((SchemaName.Registered) name, subjectOf(part)), true)
                     .orElseThrow(() ->
                             new StoreException("expected the registry to still have a schema that it had; found none"));
         };
-        boolean isNeeded = !onlyNames && !NONE.equals(ofRegistry.get("renamed.fields"));
+        boolean isNeeded = areNeeded && !NONE.equals(ofRegistry.get("renamed.fields"));
+        SubjectHistory expected = historyOf(Objects.requireNonNullElse(own.subject(), usual));
+        SubjectHistory history = expected.isMissing(probe)
+                ? subjectListed(name, recordName, isNeeded).map(this::historyOf).orElse(expected)
+                : expected;
         return Stream.iterate(0, index -> index + 1)
                 .map(index -> history.at(index, isNeeded, probe))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get);
+    }
+
+    private SubjectHistory historyOf(String subject) {
+        return histories.computeIfAbsent(subject, unseen -> new SubjectHistory(registry, subject));
+    }
+
+    /**
+     * The subject under which the registry lists a schema, as for a mirrored topic or another strategy of naming. Among several
+     * only a strategy's name can decide, since each may have renamed a field in its own way.
+     */
+    private Optional<String> subjectListed(SchemaName name, String recordName, boolean isNeeded) {
+        Optional<String> known = listedSubjects.get(name);
+        if (known != null && (known.isPresent() || !isNeeded)) {
+            return known;
+        }
+        List<String> subjects = name instanceof SchemaName.Id id ? registry.subjectsOf(id) : List.of();
+        Optional<String> subject = Stream.of(topic + "-" + recordName, recordName)
+                .filter(subjects::contains)
+                .findFirst()
+                .or(() -> subjects.size() == 1 ? Optional.of(subjects.get(0)) : Optional.empty());
+        listedSubjects.put(name, subject);
+        return subject;
     }
 
     private Optional<WriterSchema> ask(Asked asked, boolean isLastChance) {

@@ -215,7 +215,7 @@ class AvroRecordsTest {
                         0,
                         0,
                         envelope,
-                        new Renames(new WriterSchema.Avro(envelope), Stream::empty),
+                        new Renames(new WriterSchema.Avro(envelope), areNeeded -> Stream.empty(), null),
                         bytes.getBytes(UTF_8),
                         0,
                         bytes.length(),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.fedcat.data.error.NarrowColumnException;
 import io.fedcat.data.error.UnreadableRecordException;
 import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.codec.Digest;
 import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.SourceKind;
@@ -231,6 +232,66 @@ class CompatibleChangesTest {
                 .isNull();
         registry.meddling = request -> null;
         assertThat(TopicSamplerTest.read(schemas, record, "kg", "long")).isEqualTo(7L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"403, 403", "404, 404", "404, 40401"})
+    void anAddedAvroFieldNeedsNoVersionsIfTheTableReadsAllOthers(int status, int code) {
+        String schema =
+                "{'type': 'record', 'name': 'R', 'fields': [{'name': 'part', 'type': {'type': 'record', 'name': 'P', 'fields': [{%s, 'type': 'long'}]}}]}";
+        int before = registry.add(parse(schema.formatted("'name': 'weight'")));
+        int after = registry.add(parse(schema.formatted("'name': 'kg', 'aliases': ['weight']")));
+        registry.meddling = request -> request.getRequestURI().getPath().startsWith("/subjects")
+                ? new StandInRegistry.Answer(status, Map.of("error_code", code))
+                : null;
+        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
+        Fixture whole = events.add(3, "part", "struct<weight: long, added: long>").add(9, "v", "long");
+        Fixture elsewhere = events.add(3, "weight", "long").add(9, "v", "long").map("v", "part.kg");
+        Fixture twice = whole.map("v", "part.kg");
+
+        assertThat(onlyV(whole, before)).isNull();
+        assertThat(onlyV(whole, after)).isNull();
+        assertThat(onlyV(whole.map("v", "part.added"), before)).isNull();
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> onlyV(elsewhere, before))
+                .withStackTraceContaining("schema.registry.renamed.fields");
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> onlyV(twice, after))
+                .withStackTraceContaining("schema.registry.renamed.fields");
+        registry.meddling = request -> null;
+        assertThat(onlyV(twice, before)).isEqualTo(7L);
+        assertThat(onlyV(twice, after)).isEqualTo(7L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mirrored-value, true", "other-value R, true", "other-value mirrored-value, false"})
+    void aSubjectOfAnotherNameIsFoundByItsSchemasId(String subjects, boolean isPlain) {
+        String schema = "{'type': 'record', 'name': 'R', 'fields': [{%s, 'type': 'long'}]}";
+        int id = registry.add(parse(schema.formatted("'name': 'weight'")));
+        registry.add(parse(schema.formatted("'name': 'kg', 'aliases': ['weight']")));
+        List<String> listed = List.of(subjects.split(" ", -1));
+        for (String path : List.copyOf(registry.answers.keySet())) {
+            if (path.startsWith("/subjects")) {
+                registry.answers.put(
+                        path.replace("events-value", listed.get(listed.size() - 1)), registry.answers.remove(path));
+            }
+        }
+        registry.answers.put("/schemas/ids/1/subjects?deleted=true", new StandInRegistry.Answer(200, listed));
+
+        if (isPlain) {
+            assertThat(read(id, new byte[] {14}, "kg", "long")).isEqualTo(7L);
+        } else {
+            assertThatExceptionOfType(UnreadableRecordException.class)
+                    .isThrownBy(() -> read(id, new byte[] {14}, "kg", "long"))
+                    .withStackTraceContaining("value.subject.name.strategy");
+        }
+    }
+
+    private @Nullable Object onlyV(Fixture events, int id) {
+        Projection columns = events.only("v");
+        return AvroRecordsTest.decode(
+                        new RecordDecoder(columns, registry.schemas()), columns, StandInRegistry.record(id, new byte[] {14}))
+                .get(0);
     }
 
     @Test
