@@ -210,9 +210,11 @@ final class RecordDecoder {
     private Named withRenames(SchemaName name, WriterSchema schema) {
         boolean onlyNames = columns.undecodable() instanceof FieldWatch watch && watch.wantsJson();
         RenameCandidates candidates = schema instanceof WriterSchema.Avro written
-                ? new RenameCandidates(written.schema(), columns, part.equals("key") ? LogField.Part.RECORD_KEY : LogField.Part.VALUE)
+                ? new RenameCandidates(
+                        written.schema(), columns, part.equals("key") ? LogField.Part.RECORD_KEY : LogField.Part.VALUE)
                 : null;
-        Renames.History history = areNeeded -> schemas.history(name, part, schema.recordName(), areNeeded && !onlyNames);
+        Renames.History history =
+                areNeeded -> schemas.history(name, part, schema.recordName(), areNeeded && !onlyNames);
         return new Named(name, schema, new Renames(schema, history, candidates));
     }
 

@@ -28,14 +28,16 @@ final class RenameCandidates {
 
         void add(LogField field, ColumnType type) {
             Names place = this;
-            for (String name : field.path().isEmpty() ? new String[0] : field.path().split("\\.", -1)) {
+            for (String name :
+                    field.path().isEmpty() ? new String[0] : field.path().split("\\.", -1)) {
                 place = place.at(name);
             }
             place.add(type);
         }
 
         private void add(ColumnType type) {
-            type.children().forEach(child -> (type instanceof NestedType.Struct ? at(child.name()) : this).add(child.type()));
+            type.children()
+                    .forEach(child -> (type instanceof NestedType.Struct ? at(child.name()) : this).add(child.type()));
         }
     }
 

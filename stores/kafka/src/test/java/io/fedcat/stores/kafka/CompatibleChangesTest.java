@@ -245,7 +245,8 @@ class CompatibleChangesTest {
                 ? new StandInRegistry.Answer(status, Map.of("error_code", code))
                 : null;
         Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
-        Fixture whole = events.add(3, "part", "struct<weight: long, added: long>").add(9, "v", "long");
+        Fixture whole =
+                events.add(3, "part", "struct<weight: long, added: long>").add(9, "v", "long");
         Fixture elsewhere = events.add(3, "weight", "long").add(9, "v", "long").map("v", "part.kg");
         Fixture twice = whole.map("v", "part.kg");
 
@@ -290,7 +291,9 @@ class CompatibleChangesTest {
     private @Nullable Object onlyV(Fixture events, int id) {
         Projection columns = events.only("v");
         return AvroRecordsTest.decode(
-                        new RecordDecoder(columns, registry.schemas()), columns, StandInRegistry.record(id, new byte[] {14}))
+                        new RecordDecoder(columns, registry.schemas()),
+                        columns,
+                        StandInRegistry.record(id, new byte[] {14}))
                 .get(0);
     }
 
