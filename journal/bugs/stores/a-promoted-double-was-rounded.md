@@ -1,17 +1,18 @@
 # A promoted double was rounded
 
-Date: 2027-01-10. Area: stores. Status: open. Ids: outside/66.
+Date: 2027-01-10. Area: stores. Status: fixed. Ids: outside/66.
 
 **How it showed.** A producer promoted an Avro `float` to a `double`, and the `float` column rounded its values. Widening the column afterwards did not bring the digits back.
 
 **Cause.** A `float` column rounds whatever it gets, and a widening keeps the values of all published records. So the record must not be published.
 
-**Fix, in part.** Under `new_fields: add`, the publisher already sees each schema first. `FieldWatch` now stops the partition there if a `float` would read a `double`, at any depth. That covers every table from `--from-topic`.
+**First attempt.** `FieldWatch` stopped a partition whose schema had a `double` for a `float`. It ran only under `new_fields: add`, missed a map's key, unions and whole numbers, and stopped values that fit.
 
-**Test.** `CompatibleChangesTest.aLogThatAddsFieldsPublishesNoDoubleIntoAFloat`.
+**Not chosen.** Refusing the value when it is read would fail the records that earlier releases have published, and make their moved copies differ from the log. That needs a mark for each lane.
 
-**Still open.** Any other log is published without being read. A column that reads one key of a map is not checked either.
+**Fix.** `FloatScreen` replaces that check. Before a log with a registry is published, by a publisher, a resolver or a salvage, its new records' float columns are decoded, and a lane waits at a number that would be rounded.
+Only tables with a `float` pay: their records are passed over once more, and a backlog is read before it is published.
 
-**Plan.** Refusing the value when it is read would fail the records that are published already, and make their moved copies differ from the log. That needs a mark for each lane, and so a new level.
-Without one, `NewFieldScreen.isNeeded` can hold for every Kafka log with a `float`. That costs such a log a fetch before each publish, and stops a table that has a `float` for a `double` on purpose, so it needs an upgrade step.
-The publisher must also take a new cut before it reports the stop, since the column may just have been widened.
+**Left as it is.** JSON and decimals round, as the manual says. A `double` takes a `long` as Avro's own promotion does. A remap reads published records, which no publisher sees again.
+
+**Tests.** `NewFieldsLongIT.aNumberThatAFloatWouldRoundWaitsForAWiderColumn`, and `CompatibleChangesTest.aPublishersReaderRefusesWhatAFloatWouldRoundAtAnyDepth`.

@@ -1,5 +1,8 @@
 package io.fedcat.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -189,6 +192,27 @@ class NewFieldsLongIT extends OnALog {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lanes: 1", "lanes: 1, bad_records: set_aside", "keyed"})
+    void aNumberThatAFloatWouldRoundWaitsForAWiderColumn(String log) {
+        boolean isKeyed = log.equals("keyed");
+        create(topic, isKeyed ? "lanes: 1" : log);
+        run("schema add-column @ v float").text();
+        if (isKeyed) {
+            run("table upsert @").text();
+        }
+        send(json("{'id': 1, 'v': 16777217}"));
+        send(withDouble(2, 0x1p24));
+        run("publisher @ --once").text();
+        send(withDouble(3, 0x1p24 + 1));
+
+        run("publisher @ --once").assertFailed(ExitCode.FAILED, "Widen the column");
+        assertThat(ids()).containsExactly(1L, 2L);
+        run("schema widen-column @ v double").text();
+        run("publisher @ --once").text();
+        assertRows("id, v::BIGINT AS v", "id,v", "1,16777216", "2,16777216", "3,16777217");
+    }
+
     @Test
     void garbageThatNamesManySchemasIsAwaitedOnce() {
         create(topic, "lanes: 1");
@@ -244,6 +268,15 @@ class NewFieldsLongIT extends OnALog {
                                 .toList())),
                 UTF_8));
         return record.array();
+    }
+
+    private static byte[] withDouble(int id, double value) {
+        ByteBuffer record =
+                ByteBuffer.allocate(14).put((byte) 0).putInt(SCHEMAS.size()).put((byte) (2 * id));
+        SCHEMAS.add(
+                "{'type': 'record', 'name': 'E', 'fields': [{'name': 'id', 'type': 'long'}, {'name': 'v', 'type': 'double'}]}"
+                        .replace('\'', '"'));
+        return record.order(ByteOrder.LITTLE_ENDIAN).putDouble(value).array();
     }
 
     private static byte[] json(String text) {

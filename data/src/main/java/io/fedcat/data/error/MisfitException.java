@@ -4,7 +4,7 @@ import io.fedcat.model.table.TableName;
 
 /** A row does not fit the schema. Trying again cannot help until the schema or the mapping changes. */
 public sealed class MisfitException extends StoreException implements RecordFailure
-        permits RowTooLongException, NarrowColumnException {
+        permits RowTooLongException, NarrowColumnException, RoundedException {
     private final int lane;
     private final long position;
     private final String reason;

@@ -1,5 +1,7 @@
 package io.fedcat.data.row;
 
+import java.util.Optional;
+import io.fedcat.data.error.RoundedException;
 import io.fedcat.data.error.MisfitException;
 import io.fedcat.data.error.NarrowColumnException;
 import io.fedcat.data.error.RowTooLongException;
@@ -67,6 +69,7 @@ public final class Projection {
 
     private final Undecodable undecodable;
     private final Consumer<BiConsumer<LogField, ColumnType>> mapped;
+    private final boolean refusesRounding;
 
     private Projection(Table table, Source source, List<Column> columns, List<Field> fields) {
         this(table, source, columns, fields, null, false);
@@ -112,6 +115,7 @@ public final class Projection {
         };
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
         this.undecodable = Undecodable.STOP;
+        this.refusesRounding = false;
         this.types = columns.stream().map(Column::type).toList();
     }
 
@@ -141,6 +145,7 @@ public final class Projection {
                 .toList();
         this.firstPositions = new FirstPositions(MarkChain.NONE, fields);
         this.undecodable = Undecodable.STOP;
+        this.refusesRounding = whole.refusesRounding;
         this.types = columns.stream().map(Column::type).toList();
     }
 
@@ -159,6 +164,7 @@ public final class Projection {
         this.types = same.types;
         this.json = same.json();
         this.undecodable = undecodable;
+        this.refusesRounding = undecodable.refusesRounding();
         this.changes = same.changes;
         this.through = same.through;
         this.looksIntoPayload = same.looksIntoPayload;
@@ -386,6 +392,9 @@ public final class Projection {
             throw misfit(lane, position, "expected %d values; found %d".formatted(size(), values.length));
         }
         long[] first = firstPositions.in(lane);
+        if (areTyped && refusesRounding) {
+            refuseRounding(lane, position, values);
+        }
         long length = 0;
         for (int i = 0; i < values.length; i++) {
             // A log's records may have used this key before the column was added, for something else.
@@ -423,6 +432,17 @@ public final class Projection {
         }
         if (length > RowLength.MAX_READ) {
             throw tooLong(lane, position);
+        }
+    }
+
+    /** Before any value is fitted, since a misfit in another column must not hide it. */
+    private void refuseRounding(int lane, long position, @Nullable Object[] values) {
+        for (int i = 0; i < values.length; i++) {
+            Optional<Number> rounded = Floats.firstRounded(values[i], types.get(i));
+            if (rounded.isPresent()) {
+                throw new RoundedException(
+                        source, lane, position, columns.get(i).name(), rounded.get());
+            }
         }
     }
 

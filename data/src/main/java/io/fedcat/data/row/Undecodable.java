@@ -14,6 +14,11 @@ public interface Undecodable {
     /** @param raw copies the record, and is valid only during this call */
     boolean passesOver(int lane, long position, StoreException why, Supplier<RawRecord> raw);
 
+    /** Whether a record fails if a {@code float} column would round a number of its writer's schema. */
+    default boolean refusesRounding() {
+        return false;
+    }
+
     /** Is shown each record's place before it is decoded. If it throws a misfit, that counts as the record's. */
     default void admit(int lane, long position) {}
 }

@@ -1,5 +1,6 @@
 package io.fedcat.recovery.salvage;
 
+import io.fedcat.workers.publish.FloatScreen;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.engines.splits.SalvageNote;
@@ -191,11 +192,12 @@ public final class TableSalvager {
                     table.schema().id(),
                     ranges,
                     now.identity()));
+            LaneVector first = losses.firstOf(log.name());
+            List<LaneRange> left = ranges.stream()
+                    .map(range -> range.onFrom(Math.max(range.from(), first.get(range.lane()))))
+                    .toList();
+            FloatScreen.require(context.stores().log(table, log), table, log, left);
             if (log.setsAside() && !table.keyed()) {
-                LaneVector first = losses.firstOf(log.name());
-                List<LaneRange> left = ranges.stream()
-                        .map(range -> range.onFrom(Math.max(range.from(), first.get(range.lane()))))
-                        .toList();
                 Screening.of(context, table, log, turns.token(log, ClaimKind.WRITE), left)
                         .ifPresent(changes::add);
             }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.publish;
 
+import io.fedcat.data.row.Projection;
 import io.fedcat.data.error.RecordFailure;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.BatchReader;
@@ -31,24 +32,41 @@ final class NewFieldScreen {
     }
 
     /**
-     * The tail without the lanes in which a record's schema cannot be had.
+     * The tail without the lanes in which a record's schema cannot be had, or that the {@link FloatScreen} stops.
      *
      * @param stopped is told why
      * @throws ColumnsNeeded if another lane has a new field
      */
     static LogTail apply(LogStore store, LogTail tail, Table table, Source log, Consumer<StoreException> stopped) {
-        if (!isNeeded(store, log) || tail.grown().isEmpty()) {
-            return tail;
+        LogTail screened = tail;
+        if (log.addsFields() && store.hasSchemas() && !tail.grown().isEmpty()) {
+            FieldWatch watch = new FieldWatch(table, log, false);
+            screened = passing(tail, watch.columns(), watch::read, stopped);
+            List<AddFields.Added> columns = Proposal.ofNewFields(table, watch.addable());
+            if (!columns.isEmpty()) {
+                throw new ColumnsNeeded(
+                        new AddFields(table.name(), table.schema().id(), log.name(), columns));
+            }
         }
-        FieldWatch watch = new FieldWatch(table, log, false);
-        Function<LaneRange, BatchReader> read = tail.reader(watch.columns());
-        List<LaneRange> screened = new ArrayList<>();
+        return FloatScreen.isNeeded(store, table) && !screened.grown().isEmpty()
+                ? passing(screened, FloatScreen.columns(table, log), FloatScreen::read, stopped)
+                : screened;
+    }
+
+    static boolean isNeeded(LogStore store, Table table, Source log) {
+        return (log.addsFields() && store.hasSchemas()) || FloatScreen.isNeeded(store, table);
+    }
+
+    private static LogTail passing(
+            LogTail tail, Projection columns, Consumer<BatchReader> screen, Consumer<StoreException> stopped) {
+        Function<LaneRange, BatchReader> read = tail.reader(columns);
+        List<LaneRange> passed = new ArrayList<>();
         for (LaneRange range : tail.grown()) {
             try {
                 if (range.length() > 0) {
-                    watch.read(read.apply(range));
+                    screen.accept(read.apply(range));
                 }
-                screened.add(range);
+                passed.add(range);
             } catch (StoreException e) {
                 if (!(e instanceof RecordFailure)) {
                     throw e;
@@ -56,14 +74,6 @@ final class NewFieldScreen {
                 stopped.accept(e);
             }
         }
-        List<AddFields.Added> columns = Proposal.ofNewFields(table, watch.addable());
-        if (!columns.isEmpty()) {
-            throw new ColumnsNeeded(new AddFields(table.name(), table.schema().id(), log.name(), columns));
-        }
-        return new LogTail(tail.identity(), screened, tail.left(), tail.readers());
-    }
-
-    static boolean isNeeded(LogStore store, Source log) {
-        return log.addsFields() && store.hasSchemas();
+        return new LogTail(tail.identity(), passed, tail.left(), tail.readers());
     }
 }

@@ -190,7 +190,10 @@ final class Publishing implements AutoCloseable {
         }
         List<LaneRange> ranges = grown(log.lanes(), ends);
         long records = positions(ranges);
-        if (log.lanes().identity() == null && ends.identity() != null && isBacklogToDecode(table, log, ranges)) {
+        if (log.lanes().identity() == null
+                && ends.identity() != null
+                && !NewFieldScreen.isNeeded(store, table, log)
+                && isBacklogToDecode(table, log, ranges)) {
             // Segments name the identity, so one lane goes first to record that.
             LaneRange shortest = Collections.min(ranges, Comparator.comparingLong(LaneRange::length));
             return commit(table, List.of(shortest), ends.identity(), Optional.empty())
@@ -206,7 +209,7 @@ final class Publishing implements AutoCloseable {
         intake.expect(records);
         boolean saved = (busy
                         || (table.keyed() && !ranges.isEmpty())
-                        || ((log.setsAside() || NewFieldScreen.isNeeded(store, log)) && records > 0))
+                        || ((log.setsAside() || NewFieldScreen.isNeeded(store, table, log)) && records > 0))
                 ? decodeAndPublish(table)
                 : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
         if (added == 0) {
@@ -263,7 +266,6 @@ final class Publishing implements AutoCloseable {
                 && records <= MOST_DECODED
                 && context.segmenting().writes(records)
                 && !log.setsAside()
-                && !log.addsFields()
                 && !table.keyed();
     }
 
@@ -356,11 +358,11 @@ final class Publishing implements AutoCloseable {
         }
         if (!records.stopped().isEmpty()) {
             throw new StoreException(
-                    "%d lanes of '%s' are not published, for a record that may have new fields"
+                    "%d lanes of '%s' are not published, for a record that may need another schema"
                             .formatted(records.stopped().size(), source),
                     records.stopped().get(0));
         }
-        if (screen != null || log.addsFields()) {
+        if (screen != null || NewFieldScreen.isNeeded(context.stores().log(table, log), table, log)) {
             unscreened = saved && records.positions() > 0 && (busy ? behind : records.left() > 0);
         }
         return saved;

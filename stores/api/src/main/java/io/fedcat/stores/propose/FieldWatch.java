@@ -157,16 +157,7 @@ public final class FieldWatch implements Undecodable {
     }
 
     private void seeInside(DeclaredFields written, Shape shape, List<String> own, String parent, ColumnType type) {
-        if (shape instanceof Shape.Scalar scalar) {
-            if (!wantsJson
-                    && scalar.type().kind() == ColumnType.Kind.DOUBLE
-                    && innermost(type) == ColumnType.Kind.FLOAT) {
-                // Once it is published, it stays rounded even if the column is widened.
-                throw new StoreException(
-                        "expected a float for the field '%.200s'; found a double, which its column would round. Widen the column, or remap it to an unused key and map a new column to its field"
-                                .formatted(parent));
-            }
-        } else if (shape instanceof Shape.Elements list) {
+        if (shape instanceof Shape.Elements list) {
             seeInside(written, list.element(), own, parent, type);
         } else if (shape instanceof Shape.Entries map) {
             seeInside(written, map.value(), own, parent, type);
@@ -190,14 +181,6 @@ public final class FieldWatch implements Undecodable {
                 });
             });
         }
-    }
-
-    /** Within any lists, and as a map's values. */
-    private static ColumnType.Kind innermost(ColumnType type) {
-        if (type instanceof NestedType.ListOf list) {
-            return innermost(list.element());
-        }
-        return type instanceof NestedType.MapOf map ? innermost(map.value()) : type.kind();
     }
 
     private boolean isKnown(String path) {

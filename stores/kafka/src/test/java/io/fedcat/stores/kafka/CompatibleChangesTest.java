@@ -1,5 +1,14 @@
 package io.fedcat.stores.kafka;
 
+import org.apache.avro.generic.GenericData;
+import io.fedcat.data.error.RoundedException;
+import io.fedcat.data.error.StoreException;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Undecodable;
+import io.fedcat.data.row.RawRecord;
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -89,27 +98,16 @@ class CompatibleChangesTest {
         assertThat(pairs).isEqualTo(21);
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
-            '%s'                                                                  ; %s
-            ['null', '%s']                                                        ; %s
-            {'type': 'array', 'items': '%s'}                                      ; list<%s>
-            {'type': 'map', 'values': '%s'}                                       ; map<string, %s>
-            {'type': 'record', 'name': 'P', 'fields': [{'name': 'n', 'type': '%s'}]} ; struct<n: %s>
-            """)
-    void aLogThatAddsFieldsPublishesNoDoubleIntoAFloat(String writer, String column) {
-        String schema = "{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', 'type': %s}]}".formatted(writer);
-        int before = registry.add(parse(schema.formatted("float")));
-        int after = registry.add(parse(schema.formatted("double")));
-        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events");
-        Fixture narrow = events.add(3, "v", column.formatted("float")).map("v", "v");
-        Fixture wide = events.add(3, "v", column.formatted("double")).map("v", "v");
-
-        assertThat(screen(narrow, before).unread()).isEmpty();
-        assertThatExceptionOfType(UnreadableRecordException.class)
-                .isThrownBy(() -> screen(narrow, after))
-                .withStackTraceContaining("Widen the column");
-        assertThat(screen(wide, after).unread()).isEmpty();
+    @Test
+    void aPublishersReaderRefusesWhatAFloatWouldRoundAtAnyDepth() throws IOException {
+        for (Object sent : List.of(0.1, 0x1p24 + 1, 1e-60, 1e300, (1 << 24) + 1, Long.MAX_VALUE)) {
+            assertThat(refusals(sent)).as("%s", sent).hasSize(6).allMatch(why -> why.contains("Widen the column"));
+        }
+        for (Object sent :
+                List.of(0.5, (double) 0.1f, 0.1f, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, 1 << 24, 1L << 62)) {
+            assertThat(refusals(sent)).as("%s", sent).isEmpty();
+        }
+        assertThat(avro("'double'", 0.1, "float")).as("what was published").isEqualTo(0.1f);
     }
 
     @Test
@@ -354,11 +352,6 @@ class CompatibleChangesTest {
         assertThat(watch.addable()).containsOnlyKeys("coupon");
     }
 
-    /** What a publisher finds in a record of this schema. */
-    private FieldWatch screen(Fixture events, int id) {
-        return screen(new FieldWatch(events.table(), events.source(), false), id);
-    }
-
     private FieldWatch screen(FieldWatch watch, int id) {
         new RecordDecoder(watch.columns(), registry.schemas())
                 .decode(
@@ -384,13 +377,68 @@ class CompatibleChangesTest {
         return new Schema.Parser().parse(text.replace('\'', '"'));
     }
 
+    private List<String> refusals(Object sent) throws IOException {
+        String type = "'%s'"
+                .formatted(
+                        sent instanceof Integer
+                                ? "int"
+                                : sent.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+        String map = "{'type': 'map', 'values': %s}".formatted(type);
+        String point = "{'type': 'record', 'name': 'P', 'fields': [{'name': 'n', 'type': %s}]}".formatted(type);
+        GenericData.Record inner = new GenericData.Record(parse(point));
+        inner.put("n", sent);
+        List<String> reasons = new ArrayList<>();
+        screen(type, sent, "v", "float", reasons);
+        screen("['null', 'string', %s]".formatted(type), sent, "v", "float", reasons);
+        screen("{'type': 'array', 'items': %s}".formatted(type), List.of(sent), "v", "list<float>", reasons);
+        screen(map, Map.of("k", sent), "v", "map<string, float>", reasons);
+        screen(map, Map.of("k", sent), "v.k", "float", reasons);
+        screen(point, inner, "v", "struct<n: float>", reasons);
+        return reasons;
+    }
+
+    private void screen(String writer, Object value, String field, String column, List<String> reasons)
+            throws IOException {
+        Fixture events = Fixture.of(SourceKind.LOG, "kafka://broker/events")
+                .add(3, "v", column)
+                .map("v", field);
+        Projection columns = events.only("v").asking(new Undecodable() {
+            @Override
+            public boolean passesOver(int lane, long position, StoreException why, Supplier<RawRecord> raw) {
+                return false;
+            }
+
+            @Override
+            public boolean refusesRounding() {
+                return true;
+            }
+        });
+        Schema schema = holding(writer);
+        try {
+            new RecordDecoder(columns, registry.schemas())
+                    .decode(
+                            new KafkaRecord.Consumed(
+                                    StandInRegistry.record(registry.add(schema), bytesOf(schema, value))),
+                            Batch.Builder.of(columns.types(), 1, 0));
+        } catch (RoundedException e) {
+            reasons.add(e.reason());
+        }
+    }
+
     private @Nullable Object avro(String writer, Object value, String column) throws IOException {
-        Schema schema =
-                parse("{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', 'type': %s}]}".formatted(writer));
+        Schema schema = holding(writer);
+        return read(registry.add(schema), bytesOf(schema, value), "v", column);
+    }
+
+    private static Schema holding(String writer) {
+        return parse("{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', 'type': %s}]}".formatted(writer));
+    }
+
+    private static byte[] bytesOf(Schema schema, Object value) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         new GenericDatumWriter<>(schema.getField("v").schema())
                 .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
-        return read(registry.add(schema), bytes.toByteArray(), "v", column);
+        return bytes.toByteArray();
     }
 
     private @Nullable Object protobuf(int id, String hex, String field, String column) {
