@@ -1358,7 +1358,6 @@ components:
             from a cut. In return cuts need no mark for it.
         salt: {$ref: "#/components/schemas/Number", description: "Of a unique field, for a sender that must know the key without reading a cut. If left out, it is derived from the request's id."}
         field: {$ref: "#/components/schemas/Text", description: "Its key in the logs, which no other column may have had. It needs format level 18."}
-        needs_known_past: {type: boolean, description: "Refuses it without `field` or `since` if the table is inherited, and has dropped or remapped a column. `schema add-column` sets it. It needs format level 18."}
         since: {$ref: "#/components/schemas/SourcePosition", description: "Required if another column has had its field in a log of Debezium's. Earlier changes read as null in it."}
     Rename:
       description: Changes the name that queries use. No mapping changes.

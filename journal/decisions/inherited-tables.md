@@ -22,7 +22,8 @@ Deleted: `FileTimes`, which told a copied log by its files' times; `UntoldRows`,
 **Where the first plan was wrong.**
 
 - The catalog first refused every unnamed column after an inherited table's drop. `FormatLevelIT` showed that this stops the programs of the release before at the switch.
-  So only `schema add-column` asks for that refusal, and keyed/40 stays open for the API.
+  So for a while only `schema add-column` asked for that refusal, which left keyed/40 open for the API. Now every alter gets it, unless the key is a known former one and is avoided anyway.
+  Giving each such column a longer key would stop no program, but its producers' values would be lost unseen. The load of `FormatLevelIT` takes the step, and torture excuses the refusal beside an earlier release.
 - A remap cannot confirm that a key is meant as a format, since the catalog does not know at which level a field was set. So `cluster upgrade` takes `--formats-are-meant`.
 - A pointer without checksums does not show that any are needed, since pages may have their own. So `cluster upgrade` reads the files.
 - A local log's permit goes by its watermark and not by the table, because tables of several catalogs share it.

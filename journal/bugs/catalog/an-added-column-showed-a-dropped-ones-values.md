@@ -1,6 +1,6 @@
 # An added column showed a dropped one's values
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: rows/40, keyed/40.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: rows/40, keyed/40.
 
 Found by an independent test of the catalog and its workers, at 30b91500.
 
@@ -25,4 +25,4 @@ Debezium cannot send another key, so there a column keeps its name, and [has its
 
 ## How it ended
 
-[An inherited table's past is unknown](../../decisions/inherited-tables.md). The test is `FormerFieldsTest`. It stays open as `keyed/40` for an alter without `needs_known_past`.
+[An inherited table's past is unknown](../../decisions/inherited-tables.md). The test is `FormerFieldsTest`. At first only `schema add-column` asked for the refusal. Now level 18 applies it to every alter.

@@ -64,14 +64,6 @@ class Rig:
             os.environ.pop(name, None)
         self.run("cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", heap)
 
-    def start_with_release(self, commit):
-        """Replaces the catalog by one of an earlier release, at that release's format level."""
-        self.run("cluster", "down", "--dir", self.dir + "/cluster")
-        shutil.rmtree(self.dir + "/cluster")
-        release = subprocess.check_output(["harness/upgrade/release", commit], text=True).strip() + "/bin/fedcat"
-        up = ["cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", "256m"]
-        subprocess.run([release, *up], env=self.env("512m"), check=True)
-
     def stop(self):
         for child, how in reversed(self.children):
             child.send_signal(how)

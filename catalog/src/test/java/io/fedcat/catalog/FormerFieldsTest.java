@@ -35,6 +35,18 @@ class FormerFieldsTest {
     }
 
     @Test
+    void aKeyThatItIsKnownToHaveLostIsAvoidedAsInAnyTable() {
+        Fixture f = new Fixture(FormatLevel.LEVEL_17);
+        f.save(f.alter(Fixture.add("size")));
+        f.save(f.alter(new SchemaEdit.Drop("size")));
+        upgrade(f);
+
+        f.save(f.alter(unnamed("size")));
+
+        assertThat(lastField(f).name()).startsWith("size_");
+    }
+
+    @Test
     void oneThatHasOnlyGainedColumnsNeedNot() {
         Fixture f = new Fixture(FormatLevel.LEVEL_14);
         f.save(f.alter(
@@ -66,7 +78,7 @@ class FormerFieldsTest {
     }
 
     private static SchemaEdit unnamed(String column) {
-        return new SchemaEdit.Add(column, STRING).needingAKnownPast();
+        return new SchemaEdit.Add(column, STRING);
     }
 
     private static SchemaEdit named(String column, String key) {

@@ -89,7 +89,7 @@ class NewFieldsTest {
     }
 
     private static SchemaEdit reading(String column, String field) {
-        return new SchemaEdit.Add(column, ColumnType.parse("string"), false, 0, field, null, false);
+        return new SchemaEdit.Add(column, ColumnType.parse("string"), false, 0, field, null);
     }
 
     private SetNewFields setting(String... known) {

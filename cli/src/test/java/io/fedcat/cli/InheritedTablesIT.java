@@ -1,5 +1,8 @@
 package io.fedcat.cli;
 
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.Alter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
@@ -105,7 +108,7 @@ class InheritedTablesIT {
     void aDebeziumColumnBehindADroppedOneIsNamedUntilItHasAPosition() throws IOException {
         Path definition = Files.writeString(dir.resolve("changes.yaml"), """
                 table: port.changes
-                columns: [{name: id, type: long, key: true}, {name: lsn, type: long}, {name: old, type: int}, {name: ship, type: int}]
+                columns: [{name: id, type: long, key: true}, {name: lsn, type: long}, {name: old, type: int}, {name: kept, type: int}]
                 upsert: {format: debezium, order_by: [lsn]}
                 sources:
                   - {name: log, kind: log, lanes: 1, location: changes-log, mapping: {lsn: source.lsn}}
@@ -113,6 +116,14 @@ class InheritedTablesIT {
                 """);
         run("table create -f", definition, "--store-dir", dir).text();
         run("schema drop-column port.changes old").text();
+        try (FedcatClient client = cluster.connect()) {
+            Table changes = client.cut(TableName.parse("port.changes")).join().table();
+            SchemaEdit add = new SchemaEdit.Add("ship", ColumnType.parse("int"));
+            client.submit(Commit.of(
+                            "test", new Alter(changes.name(), changes.schema().id(), List.of(add))))
+                    .join()
+                    .orThrow();
+        }
 
         assertThat(run("cluster upgrade").err())
                 .containsOnlyOnce("warning")

@@ -34,7 +34,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Load that checks its own answers. Movers publish and hand off on their own lanes, a folder folds, an editor adds and
- * drops a column, and readers ask every node for cuts. Nothing that they send should ever be refused.
+ * drops a column, and readers ask every node for cuts. Nothing that they send should ever be refused, but for an inherited
+ * table's column without a field, which the editor then names.
  */
 public final class Traffic implements AutoCloseable {
     private static final int LANES = 4;
@@ -156,7 +157,16 @@ public final class Traffic implements AutoCloseable {
         SchemaEdit edit = schema.find("note").isPresent()
                 ? new SchemaEdit.Drop("note")
                 : new SchemaEdit.Add("note", ColumnType.parse("string"));
-        save(new Alter(events.name(), schema.id(), List.of(edit)));
+        try {
+            save(new Alter(events.name(), schema.id(), List.of(edit)));
+        } catch (CatalogException e) {
+            if (!String.valueOf(e.getMessage()).contains("is older than format level 18")) {
+                throw e;
+            }
+            SchemaEdit named =
+                    new SchemaEdit.Add("note", ColumnType.parse("string"), false, 0, "note_" + schema.id(), null);
+            save(new Alter(events.name(), schema.id(), List.of(named)));
+        }
     }
 
     private Table cut() {

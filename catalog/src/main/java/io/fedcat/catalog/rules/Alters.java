@@ -84,6 +84,9 @@ final class Alters {
                 .map(lastStep)
                 .toList();
         Table altered = Definitions.redefined(table, draft.version(), columns.build(), sources);
+        if (draft.isInherited(table)) {
+            altered = FormerFields.withNoMoreUnplaced(table, altered);
+        }
         KeyedDefinition.require(altered);
         TableState next = before.with(altered, columns.lastId()).with(retired);
         for (Map.Entry<String, MappingEditor> mapping : mappings.entrySet()) {
@@ -171,7 +174,7 @@ final class Alters {
     }
 
     private void settleKeys(Column added, SchemaEdit.Add add) {
-        if (add.needsKnownPast() && draft.isInherited(table)) {
+        if (draft.isInherited(table) && hasItsNameAsKey(added)) {
             FormerFields.requireNamedIfUnknown(add, before);
         }
         SourcePosition start = FormerFields.resolved(add.since(), table);
@@ -190,6 +193,13 @@ final class Alters {
                     .orElse(table.schema().recordFormat().pathOf(added.name()));
             FormerFields.requireNoneAt(key, add, table, retired);
         }
+    }
+
+    /** A key that is known to be a former one has been avoided already, by the column's id. */
+    private boolean hasItsNameAsKey(Column added) {
+        return mappings.values().stream()
+                .flatMap(mapping -> mapping.keyOf(added).stream())
+                .anyMatch(table.schema().recordFormat().pathOf(added.name())::equals);
     }
 
     private void abandon(String key) {

@@ -1,5 +1,10 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.model.table.UnplacedColumns;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.tables.RetiredKeys;
@@ -53,7 +58,7 @@ final class FormerFields {
         if (add.field() == null && add.since() == null && !add.uniqueField() && mayHaveFormerKeys(inherited)) {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected the field of '%s' to be named, since %s is older than format level 18 and has dropped or remapped a"
-                            + " column, whose key may be unknown; found none. If no column has had it, add: --field %s. Otherwise %s",
+                            + " column, whose key may be unknown; found none. If no column has had it, add: --field %s (in the API, 'field'). Otherwise %s",
                     add.column(),
                     table.name(),
                     table.schema().recordFormat().pathOf(add.column()),
@@ -61,6 +66,27 @@ final class FormerFields {
                             ? "add --since POSITION"
                             : "name a new key, and have the producers send that");
         }
+    }
+
+    /** What an alter does from level 18 on is known, so a column that only now looks as if it had a former one's field begins at 0. */
+    static Table withNoMoreUnplaced(Table before, Table altered) {
+        Table placed = altered;
+        for (Source log : logsOf(altered)) {
+            Set<Integer> earlier = IntStream.of(UnplacedColumns.of(before, before.source(log.name())))
+                    .mapToObj(place -> before.schema().columns().get(place).id())
+                    .collect(Collectors.toSet());
+            int[] places = IntStream.of(UnplacedColumns.of(altered, log))
+                    .filter(place -> !earlier.contains(log.mapping().get(place).column()))
+                    .toArray();
+            if (places.length > 0) {
+                SourcePosition first = new SourcePosition(usualPath(altered), 0);
+                List<Field> mapping = new ArrayList<>(log.mapping());
+                IntStream.of(places)
+                        .forEach(place -> mapping.set(place, mapping.get(place).startingAt(first)));
+                placed = placed.with(log.with(mapping, log.marks()));
+            }
+        }
+        return placed;
     }
 
     /** Gives a request's position the path that it may have left out. */

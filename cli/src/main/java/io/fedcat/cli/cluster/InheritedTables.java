@@ -1,14 +1,12 @@
 package io.fedcat.cli.cluster;
 
+import io.fedcat.model.table.UnplacedColumns;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.TableList;
-import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Upsert;
-import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -30,8 +28,8 @@ import java.util.stream.Stream;
  */
 record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean formatsAreMeant) {
     private static final String POSITION_STEP =
-            "'%1$s' of %2$s may have the field of a dropped column. If so, a replay would fill it with the former values."
-                    + " Then run now: fedcat schema remap-column %2$s %1$s %3$s '%4$s' --since POSITION";
+            "'%s' of %s may have the field of a former column, so its lanes wait at the first value for it. Run now: %s."
+                    + " Give a place in the source between that column's drop and this one's add, or 0 if there was none";
 
     /** A line for each, with its step. */
     List<String> steps() {
@@ -47,18 +45,11 @@ record InheritedTables(FedcatClient catalog, Stores stores, Clock clock, boolean
     List<String> missingPositions() {
         List<String> lines = new ArrayList<>();
         forEachSource((table, source) -> {
-            if (source.kind() != SourceKind.LOG || table.schema().recordFormat() != Upsert.Format.DEBEZIUM) {
-                return;
-            }
-            for (int place = 0; place < source.mapping().size(); place++) {
-                Field field = source.mapping().get(place);
-                Column column = table.schema().columns().get(place);
-                // Ids rise in the columns' order, so a drop leaves a gap before each column that was added after it.
-                if (column.id() > place + 1
-                        && field.start() == null
-                        && field.name().contains("after.")) {
-                    lines.add(POSITION_STEP.formatted(column.name(), table.name(), source.name(), field.name()));
-                }
+            for (int place : UnplacedColumns.of(table, source)) {
+                lines.add(POSITION_STEP.formatted(
+                        table.schema().columns().get(place).name(),
+                        table.name(),
+                        UnplacedColumns.stepFor(table, source, place)));
             }
         });
         return lines;

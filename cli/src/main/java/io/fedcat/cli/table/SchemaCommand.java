@@ -11,7 +11,6 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.schema.Column;
@@ -77,19 +76,21 @@ public final class SchemaCommand extends CatalogCommand {
         warn(table, altered -> MappingWarnings.ofName(altered, column));
     }
 
-    /** Below these levels, and in an inherited table, the catalog could give the column a dropped one's field. */
+    /** Below these levels, the catalog could give the column a dropped one's field. */
     private SchemaEdit checkedAgainstTheLevel(Table table, SchemaEdit.Add add) {
         if (add.uniqueField() || table.sources().stream().noneMatch(source -> source.kind() == SourceKind.LOG)) {
             return add;
         }
-        Clock clock = catalog().clock().join();
-        clock.level()
+        catalog()
+                .clock()
+                .join()
+                .level()
                 .require(
                         table.schema().recordFormat() == Upsert.Format.DEBEZIUM
                                 ? FormatLevel.LEVEL_18
                                 : FormatLevel.LEVEL_15,
                         "telling the field of '%s' from a dropped column's".formatted(add.column()));
-        return clock.level().has(FormatLevel.LEVEL_18) && clock.isInherited(table) ? add.needingAKnownPast() : add;
+        return add;
     }
 
     @Command(name = "add-field", description = "Add a field to a struct inside a column.")

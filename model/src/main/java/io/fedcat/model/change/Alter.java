@@ -49,7 +49,7 @@ public record Alter(
 
     private static FormatLevel levelOf(SchemaEdit edit) {
         if (edit instanceof SchemaEdit.Add add) {
-            return add.field() != null || add.since() != null || add.needsKnownPast()
+            return add.field() != null || add.since() != null
                     ? FormatLevel.LEVEL_18
                     : add.type().level();
         }

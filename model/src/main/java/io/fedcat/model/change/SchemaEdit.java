@@ -38,7 +38,6 @@ public sealed interface SchemaEdit {
      * @param field its key in the logs, if the catalog is not to choose one
      * @param since for Debezium, which sends a column only under its name: a place in the source after the last change that had
      *     another column's value in that field
-     * @param needsKnownPast whether to refuse it if it names no field, and an inherited table may have lost a key without a trace
      */
     record Add(
             String column,
@@ -46,8 +45,7 @@ public sealed interface SchemaEdit {
             @Omittable boolean uniqueField,
             @Omittable long salt,
             @Omittable @Nullable String field,
-            @Omittable @Nullable SourcePosition since,
-            @Omittable boolean needsKnownPast)
+            @Omittable @Nullable SourcePosition since)
             implements SchemaEdit {
         private static final Pattern UNIQUE = Pattern.compile("__v(\\d{1,19})_\\p{XDigit}{1,16}$");
 
@@ -60,20 +58,6 @@ public sealed interface SchemaEdit {
                 throw ErrorCode.MALFORMED.exception(
                         "expected a unique field for '%s', or one with a name or a position; found both", column);
             }
-        }
-
-        public Add(
-                String column,
-                ColumnType type,
-                boolean uniqueField,
-                long salt,
-                @Nullable String field,
-                @Nullable SourcePosition since) {
-            this(column, type, uniqueField, salt, field, since, false);
-        }
-
-        public Add needingAKnownPast() {
-            return new Add(column, type, uniqueField, salt, field, since, true);
         }
 
         public Add(String column, ColumnType type, boolean uniqueField, long salt) {

@@ -1,9 +1,9 @@
 package io.fedcat.recovery.salvage;
 
+import io.fedcat.model.report.Clock;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.row.ChangeRecords;
 import io.fedcat.data.row.Projection;
-import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
@@ -47,23 +47,23 @@ final class KeyedSalvage {
     }
 
     /** @param changes the rest of the commit */
-    static Edit editFor(Stores stores, Losses losses, long token, FormatLevel level, List<Change> changes) {
+    static Edit editFor(Stores stores, Losses losses, long token, Clock clock, List<Change> changes) {
         Table table = losses.table();
         Source home = table.editStore().orElseThrow();
         Table withoutLostGraves =
                 table.with(home.with(home.files().with(table.edits().without(losses.graves()))));
         Table left = changes.stream().reduce(withoutLostGraves, KeyedSalvage::without, (one, other) -> other);
-        StagedEdit staged = StagedEdit.ofSalvage(stores, left, token, level);
+        StagedEdit staged = StagedEdit.ofSalvage(stores, left, token, clock.level());
         Edit edit = changes.stream()
                 .flatMap(change -> change instanceof Publish publish ? Stream.of(publish) : Stream.empty())
                 .findAny()
                 .filter(publish -> table.keyed())
-                .map(publish -> resolve(stores, staged, publish))
+                .map(publish -> resolve(stores, staged, publish, clock))
                 .orElseGet(() -> staged.killing(DeadSet.NONE));
         return edit.withGraves(edit.graves(), losses.graves()).resetting();
     }
 
-    private static Edit resolve(Stores stores, StagedEdit staged, Publish publish) {
+    private static Edit resolve(Stores stores, StagedEdit staged, Publish publish, Clock clock) {
         Table left = staged.table();
         Source log = left.source(publish.source());
         ChangeRecords format = ChangeRecords.of(left, log);
@@ -83,7 +83,8 @@ final class KeyedSalvage {
                         kept,
                         range -> stores.log(left, log).batches(range, columns),
                         refusals),
-                new KeyIndex(stores, new KeyMemory()));
+                new KeyIndex(stores, new KeyMemory()),
+                clock);
         bad.save();
         return resolution.stage(staged, DeadSet.NONE);
     }

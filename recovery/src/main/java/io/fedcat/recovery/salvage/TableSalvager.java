@@ -1,6 +1,7 @@
 package io.fedcat.recovery.salvage;
 
 import io.fedcat.workers.publish.FloatScreen;
+import io.fedcat.client.Blocking;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.engines.splits.SalvageNote;
@@ -118,7 +119,7 @@ public final class TableSalvager {
                                     context.stores(),
                                     losses,
                                     turns.token(table.editStore().orElseThrow(), ClaimKind.EDIT),
-                                    new TableClient(context).level(),
+                                    Blocking.await(context.client().clock()),
                                     changes));
                 }
                 changes.addAll(SalvageNotes.of(context, "the table"));

@@ -31,7 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import io.fedcat.model.report.Clock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,8 @@ public final class Resolution {
     private final DoubledKeys doubled;
     private final Completions completions;
     private final Repeats repeats;
-    private final BooleanSupplier isInherited;
+    private final Supplier<Clock> clock;
+    private final FormerValues formerValues;
     private final RecordsInDoubt doubts;
     private final Defaults defaults;
 
@@ -94,8 +96,9 @@ public final class Resolution {
             KeyMoves moves,
             Map<Integer, Long> unreadBelow,
             boolean acceptsDoubts,
-            BooleanSupplier isInherited) {
-        this.isInherited = isInherited;
+            Supplier<Clock> clock) {
+        this.clock = clock;
+        this.formerValues = new FormerValues(round, clock);
         Schema schema = round.table().schema();
         this.round = round;
         this.format = round.format();
@@ -122,17 +125,17 @@ public final class Resolution {
      *
      * @param index is brought to the round's cut, and then only read
      * @param unreadBelow as {@link StoppedLanes#unreadBelow}
-     * @param isInherited see {@link io.fedcat.model.report.Clock#isInherited}
+     * @param clock is asked only where the table's past matters
      * @throws StoreException a {@link io.fedcat.data.error.RecordFailure}, if a record stops its lane
      */
     public static Resolution of(
-            ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow, BooleanSupplier isInherited) {
-        return of(round, index, unreadBelow, false, isInherited);
+            ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow, Supplier<Clock> clock) {
+        return of(round, index, unreadBelow, false, clock);
     }
 
     /** A salvage cannot wait, so it sets the {@link RecordsInDoubt} aside. */
-    public static Resolution ofSalvage(ChangeRound round, KeyIndex index) {
-        return of(round, index, Map.of(), true, () -> false);
+    public static Resolution ofSalvage(ChangeRound round, KeyIndex index, Clock clock) {
+        return of(round, index, Map.of(), true, () -> clock);
     }
 
     private static Resolution of(
@@ -140,7 +143,7 @@ public final class Resolution {
             KeyIndex index,
             Map<Integer, Long> unreadBelow,
             boolean acceptsDoubts,
-            BooleanSupplier isInherited) {
+            Supplier<Clock> clock) {
         index.follow(round.table());
         boolean completes = round.table().schema().recordFormat() == Upsert.Format.DEBEZIUM;
         Map<Origin, String> refused = new HashMap<>();
@@ -150,7 +153,7 @@ public final class Resolution {
             DeadSet known = completes ? round.refusals().misfits() : DeadSet.NONE;
             Map<Integer, Queue<Misfit>> misfits = keysOf(round, known);
             Resolution resolution =
-                    new Resolution(round, index, refused, values, moves, unreadBelow, acceptsDoubts, isInherited);
+                    new Resolution(round, index, refused, values, moves, unreadBelow, acceptsDoubts, clock);
             round.ranges()
                     .forEach(range -> resolution.add(range, misfits.getOrDefault(range.lane(), new ArrayDeque<>())));
             if (values.read() || (completes && round.refusals().misfits().size() > known.size())) {
@@ -312,7 +315,7 @@ public final class Resolution {
                                 : null;
                 if (edited != null && format.readsOnlyTheRow() && values.areEqual(key, edited, record.origin())) {
                     outdated++;
-                } else if (edited != null && isInherited.getAsBoolean()) {
+                } else if (edited != null && clock.get().isInherited(round.table())) {
                     doubts.add(record.origin(), PERHAPS_NO_STATEMENTS);
                 } else {
                     inDoubt.put(record.origin(), PERHAPS_A_REPLAY);
@@ -332,6 +335,7 @@ public final class Resolution {
                 if (format.wrapsAKeyLikeJson(decoded, row)) {
                     states.mark(Mark.WRAPPED.of(key), Order.NONE);
                 }
+                formerValues.requireNoneIn(batch, row, record, live);
                 completions.put(key, record, decoded, batch, row, live);
                 repeats.put(key, record, decoded, batch, row);
                 put(key, change, record, live, decoded, row);

@@ -1,5 +1,7 @@
 package io.fedcat.workers.publish;
 
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.FormatLevel;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.Blocking;
@@ -210,7 +212,7 @@ final class Resolver {
                             attempt.refusals),
                     keys,
                     backlogs.unreadBelow(),
-                    () -> isInherited(table));
+                    () -> clockFor(table));
             DeadSet setAside = attempt.bad
                     .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));
@@ -253,14 +255,16 @@ final class Resolver {
         return ranges.stream().mapToLong(LaneRange::length).sum();
     }
 
-    private boolean isInherited(Table table) {
-        if (inheritance == null || inheritance.tableId != table.id()) {
-            inheritance = new Inheritance(
-                    table.id(), Blocking.await(context.client().clock()).isInherited(table));
+    private Clock clockFor(Table table) {
+        if (inheritance == null
+                || inheritance.tableId != table.id()
+                || !inheritance.clock.level().has(FormatLevel.LEVEL_18)) {
+            inheritance =
+                    new Inheritance(table.id(), Blocking.await(context.client().clock()));
         }
-        return inheritance.isInherited;
+        return inheritance.clock;
     }
 
-    /** It never changes for one table. */
-    private record Inheritance(long tableId, boolean isInherited) {}
+    /** From level 18 on, what the clock says of one table's past never changes. */
+    private record Inheritance(long tableId, Clock clock) {}
 }

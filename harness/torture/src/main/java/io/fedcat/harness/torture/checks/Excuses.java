@@ -10,7 +10,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import java.util.stream.Stream;
 
-/** The refusals whose reason lies outside the tables: in the cluster's backups. */
+/** The refusals whose reason lies outside the tables: in the cluster's backups, or in its earlier release. */
 record Excuses(Evidence evidence) {
     /** @param most the highest version at which it may have been refused */
     boolean cover(Submission refused, ErrorCode code, long most) {
@@ -20,7 +20,18 @@ record Excuses(Evidence evidence) {
             return evidence.recording().all(Setup.class).noneMatch(Setup::ownCluster)
                     && changes(commit, Alter.class).anyMatch(alter -> reusesAKey(alter, most));
         }
-        return false;
+        return code == ErrorCode.BAD_MAPPING
+                && evidence.recording().all(Setup.class).anyMatch(Setup::inherits)
+                && changes(commit, Alter.class).anyMatch(alter -> addsAfterALostKey(alter, most));
+    }
+
+    /** An inherited table that has dropped or remapped a column must be told the key of a new one. */
+    private boolean addsAfterALostKey(Alter alter, long most) {
+        return alter.edits().stream().anyMatch(edit -> edit instanceof SchemaEdit.Add add && !add.uniqueField())
+                && evidence.replay().at(alter.table(), most).stream()
+                        .anyMatch(state -> state.remappedAt() > 0
+                                || state.lastColumn()
+                                        > state.table().schema().columns().size());
     }
 
     private boolean reusesAKey(Alter alter, long most) {

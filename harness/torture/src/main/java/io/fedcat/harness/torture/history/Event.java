@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** One line of a history. Events say what was sent and seen; only the checks say what it means. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
-    /** @param ownCluster whether the history has every write to the catalog, so that every version must be accounted for */
-    record Setup(String scenario, long seed, int nodes, boolean ownCluster) implements Event {}
+    /**
+     * @param ownCluster whether the history has every write to the catalog, so that every version must be accounted for
+     * @param inherits whether the catalog began below format level 18
+     */
+    record Setup(String scenario, long seed, int nodes, boolean ownCluster, boolean inherits) implements Event {}
 
     /** One attempt at a commit, or at a request about claims or pins. It got an outcome, a problem or nothing. */
     record Write(

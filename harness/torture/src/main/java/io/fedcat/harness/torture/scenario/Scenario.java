@@ -1,5 +1,6 @@
 package io.fedcat.harness.torture.scenario;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.harness.torture.checks.OutageCheck;
 import io.fedcat.harness.torture.checks.RushCheck;
 import io.fedcat.harness.torture.checks.StormCheck;
@@ -38,7 +39,8 @@ public enum Scenario {
                     plan.seed(),
                     ownCluster ? plan.voters() : plan.catalog().size(),
                     // The commits of an outage's peak load are checked as they happen, and are not in the history.
-                    ownCluster && this != OUTAGE));
+                    ownCluster && this != OUTAGE,
+                    plan.earlierJars().isPresent() && !plan.earlierLevel().has(FormatLevel.LEVEL_18)));
             try (Stage stage = Stage.set(plan, recorder)) {
                 switch (this) {
                     case FAULTS -> FaultRun.play(stage, log);

@@ -21,7 +21,7 @@ class OutageTest {
     private static final int RESTARTED_S = 90;
 
     private final List<Event> events = new ArrayList<>(List.of(
-            new Setup(OutageCheck.SCENARIO, 1, 3, false),
+            new Setup(OutageCheck.SCENARIO, 1, 3, false, false),
             new FaultDealt(OutageCheck.FAULT, "", KILLED_S * SECOND, RESTARTED_S * SECOND, List.of())));
 
     @Test

@@ -69,7 +69,7 @@ final class Story {
     }
 
     Story(boolean ownCluster) {
-        events.add(new Setup("faults", 0, 3, ownCluster));
+        events.add(new Setup("faults", 0, 3, ownCluster, false));
         commit(1, creation);
     }
 
