@@ -58,7 +58,7 @@ class DoneAndHealthyLongIT extends OnALog {
     @Test
     void anOpenTransactionIsNamedUntilItEnds() {
         kafka.topics().create(name, 2, Map.of());
-        create(topic, "lanes: 2");
+        create(topic, "lanes: 2, known_fields: [pad]");
         try (Producer<String, String> crashed =
                         producer(Map.of("transactional.id", name, "transaction.timeout.ms", 600_000));
                 Producer<String, String> sound = producer(Map.of())) {

@@ -13,6 +13,7 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.local.stores.KafkaCluster;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.NewFields;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.workers.pool.PoolOptions;
 import io.fedcat.workers.pool.TablePattern;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers send fields before the table has columns for them. The broker is real, and the registry a stand-in. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -179,16 +182,44 @@ class NewFieldsLongIT extends OnALog {
         create(topic, "lanes: 1");
         send(json("{'id': 1, 'coupon': 'x'}"));
         send(avro("id", "voucher"));
-        try (FedcatClient client = connect();
-                WorkerPool unused = WorkerPool.start(
-                        client,
-                        StoreSettings.ofThisProcess(),
-                        PoolOptions.of("pool").withTables(TablePattern.parse(table)))) {
+        withAPool(() -> {
             awaitHealth("incomplete", "reads: coupon, voucher.");
             run("schema add-column @ coupon string").text();
             awaitHealth("incomplete", "reads: voucher.");
             run("table new-fields @ ignore").text();
             awaitHealth("healthy", "");
+        });
+    }
+
+    /** Few records are decoded by the mover, and many by the publisher, whose cached files the mover copies. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 80_000})
+    void aRareFieldIsNamedThoughItsRecordMovedWhileNoPoolRan(int records) {
+        create(topic, "lanes: 1");
+        send(json("{'id': 0}"));
+        run("publisher @ --once").text();
+        send(json("{'id': 1, 'coupon': 'x'}"));
+        send(avro("id", "voucher"));
+        try (Producer<byte[], byte[]> producer = producer()) {
+            IntStream.range(2, records)
+                    .forEach(i -> producer.send(new ProducerRecord<>(name, json("{'id': %s}".formatted(i)))));
+        }
+        run("publisher @ --once").text();
+        assertThat(run("mover @ --once --json --from log --to files --every 0s --leave 0s")
+                        .text()
+                        .contains("from the cache"))
+                .isEqualTo(records > 1000);
+
+        withAPool(() -> awaitHealth("incomplete", "reads: coupon, voucher."));
+        withAPool(() -> {
+            awaitHealth("incomplete", "reads: coupon, voucher.");
+            run("table new-fields @ report --known coupon").text();
+            awaitHealth("incomplete", "reads: voucher.");
+            run("table new-fields @ ignore").text();
+            awaitHealth("healthy", "");
+        });
+        try (FedcatClient client = connect()) {
+            assertThat(client.progress(TableName.parse(table)).join().notes()).isEmpty();
         }
     }
 
@@ -240,6 +271,16 @@ class NewFieldsLongIT extends OnALog {
         assertThat(run("sql --csv", query).text().lines()).containsExactly(lines);
         move().text();
         assertThat(run("sql --csv", query).text().lines()).containsExactly(lines);
+    }
+
+    private void withAPool(Runnable steps) {
+        try (FedcatClient client = connect();
+                WorkerPool unused = WorkerPool.start(
+                        client,
+                        StoreSettings.ofThisProcess(),
+                        PoolOptions.of("pool").withTables(TablePattern.parse(table)))) {
+            steps.run();
+        }
     }
 
     private void awaitHealth(String status, String problem) {

@@ -58,6 +58,11 @@ final class JsonPath {
         return root;
     }
 
+    /** Its own path and a dot, or nothing for the record itself. */
+    String prefix() {
+        return prefix;
+    }
+
     /** The column whose field has exactly this name, or -1. Only a key of the record itself counts so. */
     int named() {
         return named;

@@ -21,9 +21,11 @@ import io.fedcat.model.table.LogField.Format;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +90,13 @@ public final class JsonRecords {
         private @Nullable Stamp stamp;
         private @Nullable ByteBuffer schema;
 
-        Decoding(int lane, long position, byte[] bytes, int offset, Batch.Builder batch) {
+        private final @Nullable FieldLook look;
+
+        /** It is null unless the look must see the record, which it also must for any struct. */
+        private @Nullable List<Map.Entry<String, String>> newKeys;
+
+        Decoding(int lane, long position, byte[] bytes, int offset, Batch.Builder batch, @Nullable FieldLook look) {
+            this.look = look;
             this.lane = lane;
             this.position = position;
             this.bytes = bytes;
@@ -146,6 +154,9 @@ public final class JsonRecords {
                     stamp = new Stamp(json.getText());
                 }
                 if (place == null) {
+                    if (look != null && token != JsonToken.VALUE_NULL && look.isNew(object.prefix(), key)) {
+                        showLater().add(Map.entry(object.prefix(), key));
+                    }
                     json.skipChildren();
                 } else {
                     read(json, token, place, object == root);
@@ -155,6 +166,13 @@ public final class JsonRecords {
                             bytes, offset + start, (int) json.currentLocation().getByteOffset() - start);
                 }
             }
+        }
+
+        private List<Map.Entry<String, String>> showLater() {
+            if (newKeys == null) {
+                newKeys = new ArrayList<>();
+            }
+            return newKeys;
         }
 
         void end(@Nullable Object @Nullable [] outside) {
@@ -212,6 +230,10 @@ public final class JsonRecords {
             if (kind != ColumnType.Kind.STRING && kind != ColumnType.Kind.NESTED) {
                 return Special.NESTED;
             }
+            if (look != null
+                    && FieldUse.structIn(projection.types().get(column)).isPresent()) {
+                showLater();
+            }
             length += count;
             if (length > RowLength.MAX_READ) {
                 throw projection.tooLong(lane, position);
@@ -267,7 +289,7 @@ public final class JsonRecords {
      * @throws io.fedcat.data.error.MisfitException if it is not one JSON object, or does not fit the columns
      */
     public void decode(int lane, long position, byte[] bytes, int offset, int length, Batch.Builder batch) {
-        decode(lane, position, bytes, offset, length, null, batch);
+        decode(lane, position, bytes, offset, length, null, null, batch);
     }
 
     /** @param outside by column, what the record has outside its value, as {@link Projection#fit} takes it */
@@ -278,6 +300,7 @@ public final class JsonRecords {
             int offset,
             int length,
             @Nullable Object @Nullable [] outside,
+            @Nullable FieldLook look,
             Batch.Builder batch) {
         if (!isUtf8(bytes, offset, length)) {
             throw projection.misfit(lane, position, "expected JSON in UTF-8; found other bytes");
@@ -286,7 +309,7 @@ public final class JsonRecords {
         int skipped = Arrays.equals(bytes, offset, offset + Math.min(length, BOM.length), BOM, 0, BOM.length)
                 ? BOM.length
                 : 0;
-        Decoding record = new Decoding(lane, position, bytes, offset + skipped, batch);
+        Decoding record = new Decoding(lane, position, bytes, offset + skipped, batch, look);
         try (JsonParser json = parsersFor(length).createParser(bytes, offset + skipped, length - skipped)) {
             JsonToken first = json.nextToken();
             if (first == null || (first != JsonToken.START_OBJECT && !wantsWholeKeys)) {
@@ -307,6 +330,9 @@ public final class JsonRecords {
             record.own[0] = record.stamp == null ? null : new String(bytes, offset, length, UTF_8);
         }
         record.end(outside);
+        if (look != null && record.newKeys != null && record.stamp == null) {
+            look.see(new String(bytes, offset + skipped, length - skipped, UTF_8), record.newKeys);
+        }
         batch.countRead(length);
     }
 

@@ -70,6 +70,7 @@ public final class Projection {
     private final Undecodable undecodable;
     private final Consumer<BiConsumer<LogField, ColumnType>> mapped;
     private final boolean refusesRounding;
+    private final @Nullable FieldLook look;
 
     private Projection(Table table, Source source, List<Column> columns, List<Field> fields) {
         this(table, source, columns, fields, null, false);
@@ -116,6 +117,7 @@ public final class Projection {
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
         this.undecodable = Undecodable.STOP;
         this.refusesRounding = false;
+        this.look = null;
         this.types = columns.stream().map(Column::type).toList();
     }
 
@@ -146,10 +148,12 @@ public final class Projection {
         this.firstPositions = new FirstPositions(MarkChain.NONE, fields);
         this.undecodable = Undecodable.STOP;
         this.refusesRounding = whole.refusesRounding;
+        this.look = null;
         this.types = columns.stream().map(Column::type).toList();
     }
 
-    private Projection(Projection same, Undecodable undecodable) {
+    private Projection(Projection same, Undecodable undecodable, @Nullable FieldLook look) {
+        this.look = look;
         this.stampPrefix = same.stampPrefix;
         this.table = same.table;
         this.schemaId = same.schemaId;
@@ -244,7 +248,16 @@ public final class Projection {
 
     /** The same columns of a log, whose readers ask before they fail on a record. */
     public Projection asking(Undecodable whether) {
-        return new Projection(this, whether);
+        return new Projection(this, whether, look);
+    }
+
+    /** The same columns of a log, whose readers show their records to a look. They must be all of the table's. */
+    public Projection showing(@Nullable FieldLook toWhom) {
+        return toWhom == null ? this : new Projection(this, undecodable, toWhom);
+    }
+
+    public @Nullable FieldLook look() {
+        return look;
     }
 
     public Undecodable undecodable() {
@@ -293,7 +306,7 @@ public final class Projection {
 
     /** What a log decodes its records with. It passes the result through {@link #rowsOf}. */
     public Projection decoded() {
-        return through == null ? this : through.decoded().asking(undecodable);
+        return through == null ? this : through.decoded().asking(undecodable).showing(look);
     }
 
     public BatchReader rowsOf(BatchReader decoded) {

@@ -31,6 +31,9 @@ public record NewFields(
 
     public static final int MOST_ADDED = 256;
 
+    /** Of the unread fields of one log. */
+    public static final int MOST_NAMED = 100;
+
     public enum Policy {
         /** The table's health names them. */
         REPORT,

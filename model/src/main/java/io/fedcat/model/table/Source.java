@@ -234,4 +234,9 @@ public record Source(
     public boolean addsFields() {
         return newFields != null && newFields.policy() == NewFields.Policy.ADD;
     }
+
+    /** Whether it is a log whose table's health must name the fields that no column reads. */
+    public boolean reportsFields() {
+        return kind() == SourceKind.LOG && (newFields() == null || newFields().policy() != NewFields.Policy.IGNORE);
+    }
 }

@@ -130,7 +130,7 @@ public final class Inspector extends Worker {
                 .observe(ends, written, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))
                 .ifPresent(concerns::add);
         unreadFields
-                .computeIfAbsent(source.name(), name -> new UnreadFields())
+                .computeIfAbsent(source.name(), name -> new UnreadFields(context))
                 .observe(log, table, source)
                 .ifPresent(concerns::add);
         return ends;

@@ -2,57 +2,61 @@ package io.fedcat.workers.inspect;
 
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.BatchReader;
-import io.fedcat.data.row.FieldUse;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.propose.FieldWatch;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.move.NotedFields;
+import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Looks through the records that one log has lately published, for fields that no column reads. An idle log costs it nothing. */
+/**
+ * Names the fields of one log that no column reads. Movers note those of every record that leaves. To name a common field sooner, it
+ * samples the newest records. An idle log costs it nothing.
+ */
 final class UnreadFields {
     private static final Logger LOG = LoggerFactory.getLogger(UnreadFields.class);
 
-    private static final Duration EVERY = Duration.ofSeconds(5);
+    private static final Duration EVERY = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     /** Of more than these, only the newest of each lane are read. */
-    private static final long MOST_RECORDS = 10_000;
+    private static final long MOST_RECORDS = 200;
 
-    private static final int MOST_KEPT = 100;
     private static final int MOST_NAMED = 8;
 
-    private final Set<String> found = new TreeSet<>();
+    private final WorkerContext context;
+    private Set<String> found = Set.of();
     private LaneVector seen = LaneVector.EMPTY;
+
+    // As of when the note was last read.
+    private LaneVector start = LaneVector.EMPTY;
     private long schemaId;
+
     private long dueAtNanos = System.nanoTime();
 
+    UnreadFields(WorkerContext context) {
+        this.context = context;
+    }
+
     Optional<Concern> observe(LogStore store, Table table, Source log) {
-        if (log.newFields() != null && log.newFields().policy() == NewFields.Policy.IGNORE) {
-            found.clear();
-            return Optional.empty();
-        }
-        if (schemaId != table.schema().id() && !found.isEmpty()) {
-            FieldUse use = new FieldUse(table, log);
-            found.removeIf(path -> !use.stillLacks(path) || use.keepsRestOf(FieldUse.parentOf(path)));
-        }
-        schemaId = table.schema().id();
-        if (!seen.equals(log.lanes().end()) && System.nanoTime() - dueAtNanos >= 0) {
-            look(store, table, log);
-            dueAtNanos = System.nanoTime() + EVERY.toNanos();
+        boolean looks = log.reportsFields() && !seen.equals(log.lanes().end()) && System.nanoTime() - dueAtNanos >= 0;
+        Set<String> sampled = looks ? sample(store, table, log) : Set.of();
+        if (schemaId != table.schema().id() || !start.equals(log.lanes().start()) || !found.containsAll(sampled)) {
+            update(table, log, sampled);
         }
         return found.isEmpty()
                 ? Optional.empty()
@@ -69,7 +73,18 @@ final class UnreadFields {
                                         table.name())));
     }
 
-    private void look(LogStore store, Table table, Source log) {
+    private void update(Table table, Source log, Set<String> sampled) {
+        try {
+            found = NotedFields.update(context, table, log, sampled);
+            schemaId = table.schema().id();
+            start = log.lanes().start();
+        } catch (CatalogException | UnknownOutcomeException e) {
+            // As in quarantine. The next round tries again.
+            LOG.debug("could not update the note of the unread fields of '{}'", log.name(), e);
+        }
+    }
+
+    private Set<String> sample(LogStore store, Table table, Source log) {
         List<LaneRange> grown = Inspector.ranges(log)
                 .map(shown -> new LaneRange(
                         shown.lane(),
@@ -79,8 +94,9 @@ final class UnreadFields {
                 .filter(range -> range.length() > 0)
                 .toList();
         seen = log.lanes().end();
+        dueAtNanos = System.nanoTime() + EVERY.toNanos();
         if (grown.isEmpty()) {
-            return;
+            return Set.of();
         }
         double share = (double) MOST_RECORDS
                 / grown.stream().mapToLong(LaneRange::length).sum();
@@ -102,6 +118,6 @@ final class UnreadFields {
             // The workers that need these records report it.
             LOG.debug("could not look for new fields in '{}'", log.name(), e);
         }
-        watch.unread().stream().limit(MOST_KEPT - found.size()).forEach(found::add);
+        return watch.unread();
     }
 }

@@ -19,6 +19,7 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cached.MovingFile;
 import io.fedcat.stores.core.cache.MovingPiece;
+import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Copy {
     private final Stores stores;
     private final LaneStore store;
     private final Projection columns;
+    private final LeavingFields fields;
     private final List<LaneRange> planned;
     private final BiConsumer<RecordFailure, StoreException> onStop;
 
@@ -51,15 +53,18 @@ final class Copy {
             Turn turn,
             Table table,
             Source source,
-            Stores stores,
+            WorkerContext context,
             LaneStore store,
             List<LaneRange> planned,
             BiConsumer<RecordFailure, StoreException> onStop) {
         this.turn = turn;
         this.table = table;
-        this.stores = stores;
+        this.stores = context.stores();
+        this.fields = new LeavingFields(context, table, source, turn::noteProgress);
         this.store = store;
-        this.columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
+        this.columns = stores.deadRows()
+                .pastDeadMisfits(table, Projection.all(table, source))
+                .showing(fields.look());
         this.planned = planned;
         this.onStop = onStop;
     }
@@ -118,6 +123,7 @@ final class Copy {
                 .filter(range -> range.length() > 0)
                 .forEach(copied::add);
         rows = rowsOfAll;
+        fields.add(files);
         long passedOver = files.stream().filter(MovingFile::wasReadFromStore).count();
         from = passedOver == 0
                 ? " from the cache"
@@ -188,6 +194,7 @@ final class Copy {
         if (copied.isEmpty()) {
             return Optional.empty();
         }
+        fields.note(copied);
         long skipped = copied.stream().mapToLong(LaneRange::length).sum() - rows;
         if (skipped > 0 && columns.kind() == SourceKind.ROWS && !turn.level().has(FormatLevel.LEVEL_12)) {
             // If the level rises before the commit, that is refused, and the next round counts them.

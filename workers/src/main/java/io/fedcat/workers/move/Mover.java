@@ -315,7 +315,7 @@ public final class Mover extends Worker {
     private Copy copy(Turn turn, Table table, List<LaneRange> ranges) {
         Source source = table.source(route.from());
         LaneStore store = context.stores().lanes(table, source);
-        return new Copy(turn, table, source, context.stores(), store, ranges, (at, why) -> {
+        return new Copy(turn, table, source, context, store, ranges, (at, why) -> {
             if (stoppedLanes.add(table, at, why)) {
                 turn.report(Step.LANE_STOPPED, 0, String.valueOf(why.getMessage()), why);
             }

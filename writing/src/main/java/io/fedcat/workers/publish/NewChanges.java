@@ -4,6 +4,7 @@ import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchMemory;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.ChangeRecords;
+import io.fedcat.data.row.FieldLook;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.Undecodable;
 import io.fedcat.model.change.LaneRange;
@@ -23,8 +24,8 @@ final class NewChanges {
     private final Projection columns;
     private final Map<Integer, DecodedRange> decoded = new HashMap<>();
 
-    NewChanges(LogTail tail, ChangeRecords format, Undecodable misfits, BatchMemory memory) {
-        this.columns = format.decoded().asking(misfits);
+    NewChanges(LogTail tail, ChangeRecords format, Undecodable misfits, @Nullable FieldLook look, BatchMemory memory) {
+        this.columns = format.decoded().asking(misfits).showing(look);
         this.tail = tail;
         this.format = format;
         Decoding.of(tail, columns, NewRecords.MOST_GROWTH * memory.bytes())

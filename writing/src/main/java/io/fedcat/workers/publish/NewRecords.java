@@ -14,6 +14,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogTail;
 import io.fedcat.stores.cached.DecodedRange;
 import io.fedcat.stores.core.cache.Block;
+import io.fedcat.stores.propose.PassingLook;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +132,11 @@ record NewRecords(
                 NewFieldScreen.apply(store, store.tail(log.lanes(), lanes, memory.bytes()), table, log, stopped::add);
         List<DecodedRange> decoded;
         try {
-            decoded = Decoding.of(tail, Projection.all(table, log), MOST_GROWTH * memory.bytes(), screen);
+            decoded = Decoding.of(
+                    tail,
+                    Projection.all(table, log).showing(PassingLook.at(table, log)),
+                    MOST_GROWTH * memory.bytes(),
+                    screen);
         } catch (StoreException e) {
             if (screen != null) {
                 throw e;

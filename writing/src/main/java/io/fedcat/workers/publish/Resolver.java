@@ -22,6 +22,7 @@ import io.fedcat.stores.LogTail;
 import io.fedcat.stores.core.cache.Block;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.KeyMemory;
+import io.fedcat.stores.propose.PassingLook;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.edit.EditTurn;
@@ -142,7 +143,8 @@ final class Resolver {
                     });
             SettingAside bad = SettingAside.screening(context.stores(), table, log.name(), turn.token());
             Refusals refusals = new Refusals(log, bad);
-            NewChanges changes = new NewChanges(tail, ChangeRecords.of(table, log), refusals, memory);
+            NewChanges changes =
+                    new NewChanges(tail, ChangeRecords.of(table, log), refusals, PassingLook.at(table, log), memory);
             stops.keySet()
                     .removeIf(
                             lane -> lanes.contains(lane) || lane >= log.lanes().count());

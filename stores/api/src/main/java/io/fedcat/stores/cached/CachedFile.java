@@ -33,7 +33,7 @@ public record CachedFile(
     }
 
     public CachedFile omitting(Omissions records) {
-        return new CachedFile(path, rows, bytes, metrics, records, digest);
+        return new CachedFile(path, rows, bytes, metrics, records.withUnread(Omissions.NONE.unread()), digest);
     }
 
     public CachedFile withDigest(String signed) {

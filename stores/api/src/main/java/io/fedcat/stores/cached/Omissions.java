@@ -1,16 +1,23 @@
 package io.fedcat.stores.cached;
 
+import io.fedcat.data.row.FieldLook;
 import io.fedcat.data.row.Origin;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.NewFields;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.dead.DeadSet;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a log that a cached file's writer passed over, since it could not decode them. They are live in an earlier cut, and in all
@@ -18,17 +25,25 @@ import java.util.function.Supplier;
  * such as a transaction's marker, is no omission.
  *
  * @param known false for a file whose writer did not say
+ * @param unread the paths of the fields that it passed over, since no column read them. It is empty if the writer did not look. Only a
+ *     {@link Voucher} stores them.
  */
-public record Omissions(boolean known, DeadSet records) {
+public record Omissions(boolean known, DeadSet records, Optional<Set<String>> unread) {
     public static final Omissions NONE = new Omissions(true, DeadSet.NONE);
     static final Omissions UNKNOWN = new Omissions(false, DeadSet.NONE);
+
+    private Omissions(boolean known, DeadSet records) {
+        this(known, records, Optional.of(Set.of()));
+    }
 
     /** Notes the records that readers pass over. Any number of threads may read. */
     public static final class Watch {
         private final DeadSet.Builder records = new DeadSet.Builder();
+        private @Nullable FieldLook look;
 
         /** The same columns, with the same treatment of records that cannot be decoded. */
-        public Projection over(Projection columns) {
+        public synchronized Projection over(Projection columns) {
+            look = columns.look();
             return columns.kind() != SourceKind.LOG
                     ? columns
                     : columns.asking((lane, position, why, raw) -> {
@@ -42,7 +57,7 @@ public record Omissions(boolean known, DeadSet records) {
 
         /** Call it after the reading. */
         public synchronized Omissions seen() {
-            return new Omissions(true, records.build());
+            return new Omissions(true, records.build(), look == null ? NONE.unread : look.unread());
         }
 
         private synchronized void note(Origin record) {
@@ -51,11 +66,22 @@ public record Omissions(boolean known, DeadSet records) {
     }
 
     public Omissions plus(Omissions others) {
-        return new Omissions(known && others.known, records.plus(others.records));
+        return new Omissions(
+                known && others.known,
+                records.plus(others.records),
+                unread.flatMap(own -> others.unread.map(theirs -> Stream.concat(own.stream(), theirs.stream())
+                        .distinct()
+                        .sorted()
+                        .limit(NewFields.MOST_NAMED)
+                        .collect(Collectors.toUnmodifiableSet()))));
+    }
+
+    Omissions withUnread(Optional<Set<String>> paths) {
+        return new Omissions(known, records, paths);
     }
 
     public Omissions within(List<LaneRange> ranges) {
-        return records.isEmpty() ? this : new Omissions(known, records.within(ranges));
+        return records.isEmpty() ? this : new Omissions(known, records.within(ranges), unread);
     }
 
     /** A file with a row for each of its positions omits nothing, whoever wrote it. */

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What a worker has signed in a cached file: that it has exactly the rows of these positions, less its omissions. Indexes and heads say the same, but whoever
@@ -88,7 +89,7 @@ public record Voucher(
         List<LaneRange> ranges = in.list(CacheCodec::readRange);
         Omissions omissions =
                 (in.remaining() > 0 ? Omissions.read(in) : Omissions.UNKNOWN).given(rows, LaneRanges.positions(ranges));
-        return in.remaining() > 0
+        Voucher voucher = in.remaining() > 0
                 ? new Voucher(
                         schema,
                         Optional.of(CacheCodec.readSchema(in)),
@@ -97,6 +98,8 @@ public record Voucher(
                         Staged.read(in),
                         omissions)
                 : new Voucher(schema, Optional.empty(), ranges, Sieve.ALL, Staged.NONE, omissions);
+        return voucher.omitting(omissions.withUnread(
+                in.remaining() > 0 ? Optional.of(Set.copyOf(in.list(ByteReader::text))) : Optional.empty()));
     }
 
     public Voucher omitting(Omissions records) {
@@ -110,6 +113,7 @@ public record Voucher(
         CacheCodec.writeSchema(out, columns.orElseThrow());
         sieve.write(out);
         staged.write(out);
+        omissions.unread().ifPresent(paths -> out.list(paths.stream().sorted().toList(), ByteWriter::text));
         return out.toArray();
     }
 

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  */
 public final class FieldWatch implements Undecodable {
     /** Keys of JSON may be data, and so without number. */
-    private static final int MOST_UNREAD = 100;
+    private static final int MOST_UNREAD = NewFields.MOST_NAMED;
 
     private static final JsonFactory JSON = new JsonFactory();
 
@@ -43,7 +43,7 @@ public final class FieldWatch implements Undecodable {
     private final FieldUse use;
     private final boolean wantsJson;
     private final Map<String, Shape> addable = new LinkedHashMap<>();
-    private final Set<String> unread = new TreeSet<>();
+    private final Set<String> unread = new ConcurrentSkipListSet<>();
 
     /** Whether a field was dropped that is neither known nor in the schema at hand. */
     private boolean hasUnplacedDrop;
@@ -83,7 +83,8 @@ public final class FieldWatch implements Undecodable {
         try (records) {
             for (Batch batch = records.next(); batch != null; batch = records.next()) {
                 for (int row = 0; row < batch.size(); row++) {
-                    if (batch.column(0).get(row) instanceof String text) {
+                    // An ingest sends only the keys that columns had then.
+                    if (batch.column(0).get(row) instanceof String text && !text.contains('"' + Stamp.KEY + '"')) {
                         see(text);
                     }
                 }
@@ -199,9 +200,9 @@ public final class FieldWatch implements Undecodable {
         return use.knowsPartOf(path);
     }
 
-    /** An ingest sends only the keys that columns had then. */
-    private void see(String record) {
-        if (use.typeAt("").isPresent() || record.contains('"' + Stamp.KEY + '"')) {
+    /** Any number of threads may call this at once. */
+    public void see(String record) {
+        if (use.typeAt("").isPresent()) {
             return;
         }
         try (JsonParser json = JSON.createParser(record)) {
@@ -262,7 +263,7 @@ public final class FieldWatch implements Undecodable {
 
     private void note(String path) {
         if (unread.size() < MOST_UNREAD) {
-            unread.add(path);
+            unread.add("%.1024s".formatted(path));
         }
     }
 

@@ -17,6 +17,7 @@ import io.fedcat.data.row.Undecodable;
 import io.fedcat.model.table.LogField;
 import io.fedcat.stores.propose.DeclaredFields;
 import io.fedcat.stores.propose.FieldWatch;
+import io.fedcat.stores.propose.PassingLook;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -101,13 +103,7 @@ final class RecordDecoder {
         if (columns.undecodable() instanceof FieldWatch watch
                 && !(watch.wantsJson() && (schema == null || schema instanceof WriterSchema.Json))) {
             if (schema != null && name != null) {
-                show(
-                        watch,
-                        record,
-                        inHeader == null
-                                ? ByteBuffer.wrap(bytes, start + skipped, length - skipped)
-                                : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader)))
-                                        .position(inHeader.length()));
+                show(watch::see, record, indexesOf(record, inHeader, bytes, start + skipped, length - skipped));
             }
             return;
         }
@@ -138,13 +134,25 @@ final class RecordDecoder {
                         outside,
                         batch);
             } else {
-                json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);
+                json.decode(lane, position, bytes, start + skipped, length - skipped, outside, columns.look(), batch);
+                return;
             }
+        }
+        if (columns.look() instanceof PassingLook look
+                && (schema instanceof WriterSchema.Protobuf || !shown.contains(name))) {
+            show(look::see, record, indexesOf(record, inHeader, bytes, start + skipped, length - skipped));
         }
     }
 
+    private ByteBuffer indexesOf(
+            KafkaRecord record, @Nullable SchemaName inHeader, byte[] bytes, int from, int length) {
+        return inHeader == null
+                ? ByteBuffer.wrap(bytes, from, length)
+                : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader))).position(inHeader.length());
+    }
+
     /** Shows the last schema's fields, once. One in Protobuf has them in the message to which the indexes lead. */
-    private void show(FieldWatch watch, KafkaRecord record, ByteBuffer indexes) {
+    private void show(Consumer<DeclaredFields> watch, KafkaRecord record, ByteBuffer indexes) {
         Named writer = requireNonNull(last);
         try {
             DeclaredFields fields = null;
@@ -157,7 +165,7 @@ final class RecordDecoder {
                 fields = new WrittenFields.OfAvro(written.schema(), writer.renames());
             }
             if (fields != null && !shown.contains(key)) {
-                watch.see(fields);
+                watch.accept(fields);
                 shown.add(key);
             }
         } catch (IOException | IndexOutOfBoundsException e) {

@@ -7,6 +7,7 @@ import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.DecodingTurn;
+import io.fedcat.data.row.FieldLook;
 import io.fedcat.data.row.JsonRecords;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.RawRecord;
@@ -29,6 +30,7 @@ final class RangeReader implements BatchReader.Filler {
     private final Lane lane;
     private final LaneRange range;
     private final JsonRecords format;
+    private final @Nullable FieldLook look;
     private final Undecodable undecodable;
 
     private final Runnable requireSameLog;
@@ -47,6 +49,7 @@ final class RangeReader implements BatchReader.Filler {
         this.lane = lane;
         this.range = range;
         this.format = columns.json();
+        this.look = columns.look();
         this.undecodable = columns.undecodable();
         this.position = range.from();
     }
@@ -83,7 +86,15 @@ final class RangeReader implements BatchReader.Filler {
     private void decode(FrameRecords present, Batch.Builder batch) throws IOException {
         try (DecodingTurn ignored = DecodingTurn.await(present.length())) {
             ByteBuffer record = bytesOf(present);
-            format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
+            format.decode(
+                    range.lane(),
+                    position,
+                    record.array(),
+                    record.arrayOffset(),
+                    record.remaining(),
+                    null,
+                    look,
+                    batch);
         }
     }
 

@@ -9,9 +9,13 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.cached.CacheDirectory;
 import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.cached.ChunkSchema;
+import io.fedcat.stores.cached.FreshRows;
 import io.fedcat.stores.cached.MovingFile;
 import io.fedcat.stores.cached.Voucher;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** A piece of a cover, as a hand-off takes it. */
 public final class MovingPiece implements MovingFile {
@@ -21,6 +25,7 @@ public final class MovingPiece implements MovingFile {
     private final Cover.Piece piece;
 
     private volatile boolean passedOver;
+    private volatile Supplier<Optional<Set<String>>> unread = Optional::empty;
 
     public MovingPiece(Stores stores, Table table, Cover.Piece piece) {
         this.stores = stores;
@@ -47,6 +52,7 @@ public final class MovingPiece implements MovingFile {
     @Override
     public boolean accepts(Voucher voucher) {
         CacheDirectory.Selection all = new CacheDirectory.Selection(file(), ranges(), piece.sieve());
+        unread = voucher.omissions()::unread;
         return voucher.isAllOf(all)
                 && voucher.schema()
                         .equals(ChunkSchema.of(table, source, TableCache.requireHome(table))
@@ -57,12 +63,18 @@ public final class MovingPiece implements MovingFile {
     @Override
     public BatchReader readFromStore() {
         passedOver = true;
-        return BatchReader.concat(
-                ranges(), Rendering.reader(stores, table, source, ranges()).read());
+        FreshRows rows = Rendering.reader(stores, table, source, ranges());
+        unread = () -> rows.omissions().get().unread();
+        return BatchReader.concat(ranges(), rows.read());
     }
 
     @Override
     public boolean wasReadFromStore() {
         return passedOver;
+    }
+
+    @Override
+    public Optional<Set<String>> unreadFields() {
+        return unread.get();
     }
 }

@@ -16,6 +16,7 @@ import io.fedcat.stores.cached.DamagedCacheException;
 import io.fedcat.stores.cached.FreshRows;
 import io.fedcat.stores.cached.LaneRanges;
 import io.fedcat.stores.cached.Omissions;
+import io.fedcat.stores.propose.PassingLook;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -190,7 +191,9 @@ final class Rendering {
 
     /** The store may fetch short ranges together, within a limit in bytes. All else is streamed when its turn comes. */
     static FreshRows reader(Stores stores, Table table, Source source, List<LaneRange> ranges) {
-        Projection columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
+        Projection columns = stores.deadRows()
+                .pastDeadMisfits(table, Projection.all(table, source))
+                .showing(PassingLook.at(table, source));
         List<LaneRange> brief = ranges.stream()
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
                 .toList();
