@@ -29,24 +29,29 @@ import io.fedcat.stores.location.StoreMarker;
 import io.fedcat.stores.location.Tenancy;
 import io.fedcat.stores.propose.LogSample;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
- * itself. Ask for a store again for each piece of work, since new credentials open it anew, and the old one is closed an hour later.
+ * Opens the stores behind sources, through the providers on the class path, and keeps each for as long as it is
+ * used. Ask for a store again for each piece of work, since new credentials open it anew, and the old one is closed an hour later.
  * A process needs one of these. It is safe for any number of threads.
  */
 public final class Stores implements AutoCloseable {
     private static final Executor AN_HOUR_LATER = CompletableFuture.delayedExecutor(1, TimeUnit.HOURS);
+
+    /** Finding them reads every jar, which is too slow for each of many thousand tables. */
+    private static final Map<Class<?>, List<?>> PROVIDERS = new ConcurrentHashMap<>();
 
     private final Opened<Store> opened;
     private final Opened<TableCache> caches;
@@ -435,8 +440,14 @@ public final class Stores implements AutoCloseable {
     }
 
     private static <P extends StoreProvider<?>> Optional<P> find(Class<P> type, Location location) {
-        return ServiceLoader.load(type, Stores.class.getClassLoader()).stream()
-                .map(ServiceLoader.Provider::get)
+        return PROVIDERS
+                .computeIfAbsent(
+                        type,
+                        absent -> ServiceLoader.load(type, Stores.class.getClassLoader()).stream()
+                                .map(ServiceLoader.Provider::get)
+                                .toList())
+                .stream()
+                .map(type::cast)
                 .filter(provider -> provider.opens(location))
                 .findFirst();
     }

@@ -6,6 +6,7 @@ import io.fedcat.data.error.StoreException;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Outage;
+import io.fedcat.stores.SharedClients;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.iceberg.attached.AttachedSnapshot;
@@ -49,6 +50,8 @@ public final class IcebergProvider implements FileStore.Provider {
             "org.apache.iceberg.aws.s3.S3FileIO",
             "http-client.apache.max-connections",
             "10000");
+
+    private static final SharedClients<SupportsPrefixOperations> CLIENTS = new SharedClients<>(FileIO::close);
 
     @Override
     public boolean opens(Location location) {
@@ -184,6 +187,13 @@ public final class IcebergProvider implements FileStore.Provider {
             throw new StoreException(
                     "expected the setting io-impl for '%s', naming an Iceberg FileIO; found none".formatted(location));
         }
+        return new ReachedFileIO(
+                CLIENTS.lease(
+                        List.of(location.scheme(), Map.copyOf(properties)), () -> load(name, properties, location)),
+                new Outage());
+    }
+
+    private static SupportsPrefixOperations load(String name, Map<String, String> properties, Location location) {
         FileIO io;
         try {
             io = loadWithClient(name, properties, location);
@@ -191,7 +201,7 @@ public final class IcebergProvider implements FileStore.Provider {
             throw new StoreException("could not load %s; is it on the class path?".formatted(name), e);
         }
         if (io instanceof SupportsPrefixOperations listing) {
-            return new ReachedFileIO(listing, new Outage());
+            return listing;
         }
         io.close();
         throw new StoreException("expected a FileIO that can list files, as the collector must; found " + name);

@@ -1,35 +1,30 @@
 package io.fedcat.stores.kafka;
 
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
-import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.BootstrapConfiguration;
-import org.apache.kafka.clients.ClientRequest;
-import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.ManualMetadataUpdater;
-import org.apache.kafka.clients.MetadataRecoveryStrategy;
-import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
-import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -39,13 +34,11 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Sends requests of Kafka's protocol that its public clients make for themselves but do not offer: where a leader epoch ends,
- * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. Only it, {@link BrokerProbe} and the users of {@link Internals} use the client library's internals, so they
- * are the ones to look at when that library is upgraded. One thread at a time may use it.
+ * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. Only it, {@link BrokerLine}, {@link BrokerProbe} and the users of {@link Internals} use the client library's internals, so they
+ * are the ones to look at when that library is upgraded. Any number of threads may use it.
  */
 final class BrokerConnections implements AutoCloseable {
     private static final int FETCH_BYTES = 1 << 20;
@@ -54,12 +47,15 @@ final class BrokerConnections implements AutoCloseable {
     private static final int ONE_BATCH_BYTES = 32 << 10;
 
     static final int MAX_RESPONSE_BYTES = 32 << 20;
-    private static final int TIMEOUT_MS = 10_000;
-    private static final int BACKOFF_MS = 50;
-    private static final long IDLE_MS = 300_000;
 
-    private final Metrics metrics = new Metrics();
-    private final NetworkClient client;
+    /** More would only queue in the broker. */
+    private static final int MOST_LINES_TO_A_BROKER = 24;
+
+    private record Lines(Semaphore free, Spares<BrokerLine> idle) {}
+
+    private final Supplier<BrokerLine> newLine;
+    private final Map<Node, Lines> byBroker = new ConcurrentHashMap<>();
+    private volatile boolean closed;
 
     /** A partition's leader. A broker refuses a request once the epoch has ended, so all answers are about one log. */
     record Leader(Node node, Uuid topicId, TopicPartition partition, Optional<Integer> epoch) {}
@@ -80,49 +76,8 @@ final class BrokerConnections implements AutoCloseable {
      */
     record Batch(long first, long end, boolean whole, long crc, boolean rewritten, int epoch, long latestMs) {}
 
-    BrokerConnections(AdminClientConfig config) {
-        client = newClient(config, metrics, ReplyLimit.of(config.originals()).bytes());
-    }
-
-    /** It drops a connection on which a reply announces more than the given size. */
-    static NetworkClient newClient(AdminClientConfig config, Metrics metrics, int maxReplyBytes) {
-        LogContext log = new LogContext();
-        NetworkClient client = new NetworkClient(
-                new Selector(
-                        maxReplyBytes,
-                        IDLE_MS,
-                        metrics,
-                        SteadyTime.INSTANCE,
-                        "fedcat",
-                        Map.of(),
-                        false,
-                        new LoginLimit(maxReplyBytes)
-                                .imposedOn(ClientUtils.createChannelBuilder(config, Time.SYSTEM, log)),
-                        log),
-                new ManualMetadataUpdater(),
-                // A broker's quotas may go by it.
-                config.getString(AdminClientConfig.CLIENT_ID_CONFIG).isEmpty()
-                        ? "fedcat"
-                        : config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
-                1,
-                BACKOFF_MS,
-                BACKOFF_MS,
-                config.getInt(AdminClientConfig.SEND_BUFFER_CONFIG),
-                config.originals().containsKey(AdminClientConfig.RECEIVE_BUFFER_CONFIG)
-                        ? config.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG)
-                        : Selector.USE_DEFAULT_BUFFER_SIZE,
-                TIMEOUT_MS,
-                TIMEOUT_MS,
-                TIMEOUT_MS,
-                SteadyTime.INSTANCE,
-                true,
-                new ApiVersions(),
-                log,
-                MetadataRecoveryStrategy.NONE,
-                BootstrapConfiguration.DISABLED,
-                false);
-        DecodingLimit.imposeOn(client);
-        return client;
+    BrokerConnections(Supplier<BrokerLine> newLine) {
+        this.newLine = newLine;
     }
 
     EpochEnd endOf(Leader leader, int epoch) {
@@ -267,21 +222,46 @@ final class BrokerConnections implements AutoCloseable {
 
     @Override
     public void close() {
-        client.close();
-        metrics.close();
+        closed = true;
+        byBroker.values().forEach(lines -> lines.idle.close());
     }
 
-    private AbstractResponse send(Node node, AbstractRequest.Builder<?> builder) {
+    /** A connection that is the caller's to close. */
+    BrokerLine newLine() {
+        return newLine.get();
+    }
+
+    /** @throws KafkaException if the broker does not answer */
+    AbstractResponse send(Node node, AbstractRequest.Builder<?> request) {
+        Lines lines = byBroker.computeIfAbsent(
+                node,
+                absent -> new Lines(
+                        new Semaphore(MOST_LINES_TO_A_BROKER, true),
+                        new Spares<>(MOST_LINES_TO_A_BROKER, BrokerLine::close)));
         try {
-            if (!NetworkClientUtils.awaitReady(client, node, SteadyTime.INSTANCE, TIMEOUT_MS)) {
-                throw new DisconnectException("no connection to " + node);
+            if (!lines.free.tryAcquire(BrokerLine.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+                throw new DisconnectException("no answer to earlier requests from " + node);
             }
-            ClientRequest request =
-                    client.newClientRequest(node.idString(), builder, SteadyTime.INSTANCE.milliseconds(), true);
-            return NetworkClientUtils.sendAndReceive(client, request, SteadyTime.INSTANCE)
-                    .responseBody();
-        } catch (IOException e) {
-            throw new DisconnectException("no answer from " + node, e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+        try {
+            BrokerLine line = Objects.requireNonNullElseGet(lines.idle.take(), newLine);
+            try {
+                AbstractResponse response = line.send(node, request);
+                lines.idle.giveBack(line);
+                return response;
+            } catch (RuntimeException e) {
+                line.close();
+                // After a broker's restart, each of the others would fail a request too.
+                lines.idle.clear();
+                throw e;
+            }
+        } finally {
+            lines.free.release();
+            if (closed) {
+                lines.idle.close();
+            }
         }
     }
 }

@@ -49,7 +49,7 @@ final class BrokerProbe {
         long deadline = nowMs() + patienceMs;
         Set<String> brokers = new LinkedHashSet<>();
         try (Metrics metrics = new Metrics();
-                NetworkClient client = BrokerConnections.newClient(config, metrics, MAX_REPLY_BYTES)) {
+                NetworkClient client = BrokerLine.newClient(config, metrics, MAX_REPLY_BYTES)) {
             while (true) {
                 boolean pending = false;
                 for (Node node : nodes) {

@@ -74,7 +74,7 @@ final class KafkaLog implements LogStore {
         this.rangeFetch = new RangeFetch(topic, checks);
         this.tailFetch = new TailFetch(topic, checks);
         this.timeSearch = new TimeSearch(topic);
-        this.schemas = new WriterSchemas(clients.settings(), topicName);
+        this.schemas = new WriterSchemas(clients.settings(), clients.registry(), topicName);
     }
 
     @Override

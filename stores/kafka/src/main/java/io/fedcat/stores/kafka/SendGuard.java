@@ -25,6 +25,13 @@ final class SendGuard implements AutoCloseable {
         closeUnless(new CountDownLatch(1), producer);
     }
 
+    /** For a producer that is given no further sends, and whose clock is right. */
+    static void closeOnceSent(Producer<byte[], byte[]> producer) {
+        Thread closing = new Thread(producer::close, "fedcat-producer-closer");
+        closing.setDaemon(true);
+        closing.start();
+    }
+
     private static void closeUnless(CountDownLatch ended, Producer<byte[], byte[]> producer) {
         try {
             if (!ended.await(GRACE.toNanos(), TimeUnit.NANOSECONDS)) {

@@ -124,7 +124,7 @@ record Topic(Clients clients, String name, Duration propagation) {
         Map<TopicPartition, RecordsToDelete> deletions = offsets.entrySet().stream()
                 .collect(
                         toMap(lane -> partition(lane.getKey()), lane -> RecordsToDelete.beforeOffset(lane.getValue())));
-        clients.ask("trim " + name, admin -> admin.deleteRecords(deletions).all());
+        clients.change("trim " + name, admin -> admin.deleteRecords(deletions).all());
     }
 
     /** By lane, the first record whose timestamp is at or after a time. Its offset is negative if there is none. */

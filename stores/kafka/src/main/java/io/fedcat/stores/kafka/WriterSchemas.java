@@ -52,9 +52,13 @@ final class WriterSchemas {
             SchemaName.Registered name, @Nullable String subject) {}
 
     WriterSchemas(Map<String, String> settings, @Nullable String topic) {
+        this(settings, new RegistryClient(new RegistrySettings(settings)), topic);
+    }
+
+    WriterSchemas(Map<String, String> settings, RegistryClient client, @Nullable String topic) {
         this.settings = settings;
         this.ofRegistry = new RegistrySettings(settings);
-        this.registry = new RegistrySchemas(new RegistryClient(ofRegistry));
+        this.registry = new RegistrySchemas(client);
         this.topic = topic;
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc.postgres;
 
+import io.fedcat.stores.SharedClients;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.location.Address;
@@ -48,8 +49,8 @@ public record MarkerSchema(Location location, StoreSettings settings) {
     private <T> T run(Database.Query<T> work) {
         Map<String, String> driverSettings = new HashMap<>(settings.at(location));
         driverSettings.remove(WriteChecks.DURABLE_WITHOUT_FSYNC);
-        try (Sessions sessions = Sessions.open(Address.of(location, Set.of()), driverSettings)) {
-            return sessions.run(StoreMarker.PREFIX, work);
+        try (SharedClients.Lease<Sessions> sessions = Sessions.lease(Address.of(location, Set.of()), driverSettings)) {
+            return sessions.client().run(StoreMarker.PREFIX, work);
         }
     }
 }

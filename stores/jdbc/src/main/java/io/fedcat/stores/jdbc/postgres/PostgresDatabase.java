@@ -4,6 +4,7 @@ import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.Limits;
+import io.fedcat.stores.SharedClients;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.location.Address;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -44,17 +44,18 @@ public final class PostgresDatabase implements Database {
     private static final Duration LEAST_IDLE = Duration.ofSeconds(5);
     private static final Duration MOST_IDLE = Duration.ofMinutes(5);
 
+    private final SharedClients.Lease<Sessions> lease;
     private final Sessions sessions;
     private final WriteChecks checks;
     private final String prefix;
     private final Update setUp;
-    private final AtomicBoolean closed = new AtomicBoolean();
 
     /** @param setUp creates a lane's tables */
     public PostgresDatabase(Tenancy tenancy, StoreSettings settings, Update setUp) {
         Map<String, String> driverSettings = new HashMap<>(settings.at(tenancy.location()));
         this.checks = new WriteChecks(Boolean.parseBoolean(driverSettings.remove(WriteChecks.DURABLE_WITHOUT_FSYNC)));
-        this.sessions = Sessions.open(Address.of(tenancy.location(), Set.of()), driverSettings);
+        this.lease = Sessions.lease(Address.of(tenancy.location(), Set.of()), driverSettings);
+        this.sessions = lease.client();
         this.prefix = schemaPrefix(tenancy);
         this.setUp = setUp;
     }
@@ -190,9 +191,7 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public void close() {
-        if (closed.compareAndSet(false, true)) {
-            sessions.close();
-        }
+        lease.close();
     }
 
     private List<String> schemas(Connection connection) throws SQLException {

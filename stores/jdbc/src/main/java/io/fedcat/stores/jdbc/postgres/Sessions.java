@@ -7,6 +7,7 @@ import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.BatchMemory;
 import io.fedcat.data.row.RowLength;
 import io.fedcat.stores.Outage;
+import io.fedcat.stores.SharedClients;
 import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.jdbc.sql.Database.Query;
 import io.fedcat.stores.location.Address;
@@ -19,7 +20,6 @@ import java.sql.SQLTransientConnectionException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +36,7 @@ import org.postgresql.jdbc.PreferQueryMode;
  * long for a lock ends the sessions that are in a transaction on that schema and waiting for their client. One that was
  * only slow runs its transaction again. A role can end only its own sessions, so readers also ask the server for timeouts.
  */
-final class Sessions implements AutoCloseable {
+final class Sessions {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofMillis(100);
     private static final int MAX_CONNECTIONS = 16;
@@ -78,8 +78,7 @@ final class Sessions implements AutoCloseable {
                 AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
                 AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '1s'""";
 
-    /** By address and settings. */
-    private static final Map<List<?>, Sessions> OPEN = new HashMap<>();
+    private static final SharedClients<Sessions> ALL = new SharedClients<>(sessions -> sessions.pool.close());
 
     private final Address address;
     private final HikariDataSource pool;
@@ -87,21 +86,14 @@ final class Sessions implements AutoCloseable {
     /** False if the user has set the driver's own timeout. */
     private final boolean limitsSilence;
 
-    private int users;
-
     /**
-     * The sessions of a database, which the caller must close once. All sources of a process share them, because a pool for
+     * The sessions of a database, whose lease the caller must close. All sources of a process share them, because a pool for
      * each of a thousand tables would exceed the server's limit on connections.
      *
      * @param settings the JDBC driver's properties
      */
-    static Sessions open(Address address, Map<String, String> settings) {
-        synchronized (OPEN) {
-            Sessions sessions = OPEN.computeIfAbsent(
-                    List.of(address, Map.copyOf(settings)), key -> new Sessions(address, settings));
-            sessions.users++;
-            return sessions;
-        }
+    static SharedClients.Lease<Sessions> lease(Address address, Map<String, String> settings) {
+        return ALL.lease(List.of(address, Map.copyOf(settings)), () -> new Sessions(address, settings));
     }
 
     private Sessions(Address address, Map<String, String> settings) {
@@ -213,17 +205,6 @@ final class Sessions implements AutoCloseable {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
-    }
-
-    @Override
-    public void close() {
-        synchronized (OPEN) {
-            if (--users > 0) {
-                return;
-            }
-            OPEN.values().remove(this);
-        }
-        pool.close();
     }
 
     /** The pool's own timeout has no state while all its connections are busy. */

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaneDatabase implements AutoCloseable {
     private static final Duration LOOK_FOR_DELETION_EVERY = Duration.ofSeconds(5);
+
+    /** Four minutes, so that the file is closed before {@code Stores} lets an unused store go. */
+    private static final int MOST_UNUSED_LOOKS = 48;
+
     private static final ScheduledThreadPoolExecutor WATCHER = watcher();
 
     private final Path directory;
@@ -38,6 +42,7 @@ final class LaneDatabase implements AutoCloseable {
     private @Nullable SqliteFile open;
     private @Nullable PrivateCopy copy;
     private @Nullable Future<?> watch;
+    private int unusedLooks;
     private long openGeneration;
     private long durableGeneration;
 
@@ -268,6 +273,7 @@ final class LaneDatabase implements AutoCloseable {
     }
 
     private SqliteFile open(long generation) throws SQLException {
+        unusedLooks = 0;
         if (open == null || openGeneration != generation || open.wasReplaced()) {
             close();
             // Whoever put these files in place may not have synced their names.
@@ -275,14 +281,14 @@ final class LaneDatabase implements AutoCloseable {
             open = SqliteFile.open(generations.database(generation));
             openGeneration = generation;
             long everyMs = LOOK_FOR_DELETION_EVERY.toMillis();
-            watch = WATCHER.scheduleWithFixedDelay(this::closeIfDeleted, everyMs, everyMs, TimeUnit.MILLISECONDS);
+            watch = WATCHER.scheduleWithFixedDelay(this::closeIfUnneeded, everyMs, everyMs, TimeUnit.MILLISECONDS);
         }
         return open;
     }
 
-    /** The space of a file comes back only once nobody has it open, and nobody will use the lane of a dropped table again. */
-    private synchronized void closeIfDeleted() {
-        if (open != null && open.wasReplaced()) {
+    /** The space of a file comes back only once nobody has it open, and nobody will use the lane of a dropped table again. Nor may idle tables keep descriptors. */
+    private synchronized void closeIfUnneeded() {
+        if (open != null && (open.wasReplaced() || ++unusedLooks > MOST_UNUSED_LOOKS)) {
             close();
         }
     }
