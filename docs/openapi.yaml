@@ -136,6 +136,7 @@ paths:
         - {name: namespace, in: query, description: Only this namespace., schema: {$ref: "#/components/schemas/Identifier"}}
         - {name: per_namespace, in: query, description: 'Only the first table of each namespace, in order to list the namespaces.', schema: {type: integer, minimum: 1, maximum: 1}}
         - {name: defined_after, in: query, description: 'Only the tables whose `schema_id` is above this version: those created or defined anew since.', schema: {type: integer, format: int64, minimum: 0}}
+        - {name: changed_after, in: query, description: 'Only the tables whose `changed_at` is above this version.', schema: {type: integer, format: int64, minimum: 0}}
         - {name: after, in: query, description: The last table of the page before., schema: {$ref: "#/components/schemas/TableName"}}
         - $ref: "#/components/parameters/Limit"
       responses:

@@ -256,11 +256,22 @@ public final class Catalog implements CatalogView {
     /** Likewise, of those whose schema ids are above a version. It looks at every table, but only briefly. */
     public TableList tablesDefinedAfter(
             long version, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        Predicate<TableName> wanted =
-                name -> (namespace == null || name.namespace().equals(namespace))
-                        && (after == null || name.compareTo(after) > 0)
-                        && asker.has(Privilege.READ, name);
-        return page(state().tables().definedAfter(version, wanted, pageSize(limit) + 1).stream(), limit);
+        Predicate<TableName> wanted = onPage(namespace, after, asker);
+        return page(state().tables().changedAfter(version, version, wanted, pageSize(limit) + 1).stream(), limit);
+    }
+
+    /** Likewise, of those that any commit has changed since a version, and with {@link TableList#dropped}. */
+    public TableList tablesChangedAfter(
+            long version, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
+        Predicate<TableName> wanted = onPage(namespace, after, asker);
+        TableList page = page(state().tables().changedAfter(version, 0, wanted, pageSize(limit) + 1).stream(), limit);
+        return withDropped(page, namespace, asker);
+    }
+
+    private static Predicate<TableName> onPage(@Nullable String namespace, @Nullable TableName after, Rights asker) {
+        return name -> (namespace == null || name.namespace().equals(namespace))
+                && (after == null || name.compareTo(after) > 0)
+                && asker.has(Privilege.READ, name);
     }
 
     private TableList page(Stream<TableName> names, int limit) {
@@ -280,7 +291,10 @@ public final class Catalog implements CatalogView {
 
     /** Likewise, with {@link TableList#dropped}. It looks at every departed source that is not yet freed. */
     public TableList tablesWithDropped(@Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        TableList page = tables(namespace, after, limit, asker);
+        return withDropped(tables(namespace, after, limit, asker), namespace, asker);
+    }
+
+    private TableList withDropped(TableList page, @Nullable String namespace, Rights asker) {
         if (page.more()) {
             return page;
         }

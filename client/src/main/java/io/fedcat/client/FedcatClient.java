@@ -202,6 +202,18 @@ public final class FedcatClient implements AutoCloseable {
                 TableList.class);
     }
 
+    /** As {@link #tables}, of those that a commit has changed since a version. A node of an earlier release lists them all. */
+    public CompletableFuture<TableList> tablesChangedAfter(
+            long version, @Nullable String namespace, @Nullable TableName after, int limit) {
+        return caller.get(
+                new Query("/v1/tables")
+                        .with("changed_after", version)
+                        .with("namespace", namespace)
+                        .with("after", after)
+                        .with("limit", limit),
+                TableList.class);
+    }
+
     /** The namespaces in which this client may read a table, in order. It does not list their other tables. */
     public CompletableFuture<List<String>> namespaces() {
         return namespacesAfter(null, new LinkedHashSet<>());
@@ -229,6 +241,11 @@ public final class FedcatClient implements AutoCloseable {
                         .with("after", after)
                         .with("limit", limit),
                 HealthList.class);
+    }
+
+    /** The tables that one node found in trouble at its last look at all of them, the worst first. */
+    public CompletableFuture<HealthList> troubledTables(int limit) {
+        return caller.get(new Query("/v1/health/troubled").with("limit", limit), HealthList.class);
     }
 
     /** Sends a pool's report to every known node, once. It fails if any node did not take it. */

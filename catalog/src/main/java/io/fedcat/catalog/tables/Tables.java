@@ -166,12 +166,12 @@ public final class Tables {
         });
     }
 
-    /** The first of the wanted tables that were created, or whose definitions changed, after a version. It unpacks none. */
-    public SortedSet<TableName> definedAfter(long version, Predicate<TableName> wanted, int most) {
+    /** The first of the wanted tables that changed after one version, and whose schema ids are above another. It unpacks none. */
+    public SortedSet<TableName> changedAfter(long version, long definedAfter, Predicate<TableName> wanted, int most) {
         NavigableSet<TableName> first = new TreeSet<>();
         live.byName().forEach((name, table) -> {
             if (table.changedAt() > version
-                    && table.schemaId() > version
+                    && table.schemaId() > definedAfter
                     && wanted.test(Intact.key(name))
                     && first.add(name)
                     && first.size() > most) {

@@ -3,6 +3,7 @@ package io.fedcat.model.report;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -16,6 +17,9 @@ public record PoolReport(String pool, List<Entry> tables) {
     public static final int MAX_TABLES = 100;
     public static final int MAX_PROBLEMS = 4;
     public static final int MAX_BYTES = 2 << 20;
+
+    /** From format level 18 on, a pool may take this long to say again what has not changed. */
+    public static final Duration REPEATED_WITHIN = Duration.ofMinutes(2);
 
     /**
      * @param sources empty until the pool has inspected the table

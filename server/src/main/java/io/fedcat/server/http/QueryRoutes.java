@@ -40,7 +40,16 @@ public final class QueryRoutes {
 
     private static Query tables(RouteParameters request) {
         long definedAfter = orZero(request, "defined_after", Long.MAX_VALUE);
-        if (request.number("per_namespace", 1, 1) == null) {
+        long changedAfter = orZero(request, "changed_after", Long.MAX_VALUE / 2);
+        boolean perNamespace = request.number("per_namespace", 1, 1) != null;
+        if (changedAfter > 0) {
+            if (definedAfter > 0 || perNamespace) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected changed_after without defined_after and per_namespace; found a mix");
+            }
+            return Query.changedAfter(changedAfter, namespace(request), tableAfter(request), limit(request));
+        }
+        if (!perNamespace) {
             return Query.definedAfter(definedAfter, namespace(request), tableAfter(request), limit(request));
         }
         if (definedAfter > 0) {

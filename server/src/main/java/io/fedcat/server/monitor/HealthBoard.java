@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,9 +33,29 @@ public final class HealthBoard {
 
     private static final long LEAST_CHARACTERS = 80;
 
-    private record Received(String pool, String principal, PoolReport.Entry report, long atNanos) {
-        boolean isFresh() {
-            return System.nanoTime() - atNanos < REPORT_LIFETIME_NANOS;
+    /** A pool of many tables repeats itself seldom. So what it has said of one stands for this long, while it reports on any. */
+    private static final long STANDING_NANOS = 3 * PoolReport.REPEATED_WITHIN.toNanos();
+
+    private record Sender(String pool, String principal) {}
+
+    /** One run of a pool's reports, without a long silence. */
+    private static final class Voice {
+        final Sender sender;
+        volatile long heardAtNanos;
+
+        Voice(Sender sender, long nowNanos) {
+            this.sender = sender;
+            this.heardAtNanos = nowNanos;
+        }
+
+        boolean isHeard(long nowNanos) {
+            return nowNanos - heardAtNanos < REPORT_LIFETIME_NANOS;
+        }
+    }
+
+    private record Received(Voice voice, PoolReport.Entry report, long atNanos) {
+        boolean isFresh(long nowNanos) {
+            return voice.isHeard(nowNanos) && nowNanos - atNanos < STANDING_NANOS;
         }
     }
 
@@ -43,25 +64,33 @@ public final class HealthBoard {
     /** By the table's id, since a name can come back. */
     private final Map<Long, Received> reports = new ConcurrentHashMap<>();
 
+    private final Map<Sender, Voice> voices = new ConcurrentHashMap<>();
+    private final LongSupplier nanoTime;
+
     private volatile HealthSummary summary = new HealthSummary();
 
     HealthBoard(HandOffLags lags) {
+        this(lags, System::nanoTime);
+    }
+
+    HealthBoard(HandOffLags lags, LongSupplier nanoTime) {
         this.lags = lags;
+        this.nanoTime = nanoTime;
     }
 
     /** Keeps what a report says of the tables that its pool holds. The rest is out of date or forged, and is ignored. */
     public void accept(Catalog catalog, Identity sender, PoolReport report) {
         long mostCharacters = Math.max(LEAST_CHARACTERS, PROBLEM_CHARACTERS / Math.max(1, catalog.tableCount()));
+        long now = nanoTime.getAsLong();
         for (PoolReport.Entry entry : report.tables()) {
             Table table = catalog.find(entry.table());
             if (table != null && isHeldBy(catalog.poolClaimOn(table), report.pool(), sender.principal())) {
-                reports.put(
-                        table.id(),
-                        new Received(
-                                report.pool(),
-                                sender.principal(),
-                                shortened(entry, table, mostCharacters),
-                                System.nanoTime()));
+                // Reports that were lost during a silence may have said otherwise, so the earlier ones stay void.
+                Voice voice = voices.compute(
+                        new Sender(report.pool(), sender.principal()),
+                        (who, last) -> last != null && last.isHeard(now) ? last : new Voice(who, now));
+                voice.heardAtNanos = now;
+                reports.put(table.id(), new Received(voice, shortened(entry, table, mostCharacters), now));
             }
         }
     }
@@ -124,7 +153,9 @@ public final class HealthBoard {
     }
 
     void look(Catalog catalog, Pace pace) {
-        reports.values().removeIf(received -> !received.isFresh());
+        long now = nanoTime.getAsLong();
+        reports.values().removeIf(received -> !received.isFresh(now));
+        voices.values().removeIf(voice -> !voice.isHeard(now));
         HealthSummary next = new HealthSummary();
         catalog.forEachTableChangedAfter(0, table -> {
             pace.step();
@@ -137,10 +168,11 @@ public final class HealthBoard {
     TableHealth judge(Catalog catalog, Table table) {
         Claim claim = catalog.poolClaimOn(table);
         Received received = reports.get(table.id());
-        PoolReport.Entry report =
-                received != null && received.isFresh() && isHeldBy(claim, received.pool, received.principal)
-                        ? received.report
-                        : null;
+        PoolReport.Entry report = received != null
+                        && received.isFresh(nanoTime.getAsLong())
+                        && isHeldBy(claim, received.voice.sender.pool, received.voice.sender.principal)
+                ? received.report
+                : null;
         return HealthRules.judge(
                 catalog,
                 table,

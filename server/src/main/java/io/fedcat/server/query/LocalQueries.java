@@ -96,6 +96,10 @@ public record LocalQueries(
         if (query.isOnePerNamespace()) {
             return catalog.onePerNamespace(query.pageAfter(), query.limit(), asker);
         }
+        if (query.onlyChangedAfter() > 0) {
+            return catalog.tablesChangedAfter(
+                    query.onlyChangedAfter(), query.name(), query.pageAfter(), query.limit(), asker);
+        }
         return query.onlyDefinedAfter() > 0
                 ? catalog.tablesDefinedAfter(
                         query.onlyDefinedAfter(), query.name(), query.pageAfter(), query.limit(), asker)

@@ -21,6 +21,9 @@ public record Query(
         Kind kind, List<TableName> tables, @Nullable String name, long version, int limit, FormatLevel client) {
     private static final List<Kind> KINDS = List.of(Kind.values());
 
+    /** A listing's {@code version} says which it is: below 0 by definitions, 0 of all, 1 by namespaces, and from this on by changes. */
+    private static final long FIRST_OF_CHANGES = 2;
+
     public enum Kind {
         TABLES,
         PINS,
@@ -64,6 +67,11 @@ public record Query(
 
     public static Query definedAfter(long version, @Nullable String namespace, @Nullable TableName after, int limit) {
         return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), namespace, -version, limit);
+    }
+
+    /** A voter of a release that lacks this lists all tables. */
+    public static Query changedAfter(long version, @Nullable String namespace, @Nullable TableName after, int limit) {
+        return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), namespace, version + FIRST_OF_CHANGES, limit);
     }
 
     public static Query restores(@Nullable TableName after, int limit) {
@@ -126,6 +134,11 @@ public record Query(
     /** Of a listing. It is 0 if that is of all tables. */
     long onlyDefinedAfter() {
         return Math.max(0, -version);
+    }
+
+    /** Likewise. */
+    long onlyChangedAfter() {
+        return version > FIRST_OF_CHANGES ? version - FIRST_OF_CHANGES : 0;
     }
 
     boolean isOnePerNamespace() {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * Measures how far a bound is behind the positions that it should have reached. It remembers when it saw each goal, because
  * the records' own timestamps are the producers', and may be days old on arrival.
  */
-final class Backlog {
+public final class Backlog {
     private static final int MAX_GOALS = 16;
 
     private record Goal(LaneVector positions, long seenAtMs) {}
@@ -19,7 +19,7 @@ final class Backlog {
     private final List<Goal> goals = new ArrayList<>();
 
     /** Notes a new goal, and returns the age of the oldest goal that has not been reached. That is a lower bound of the lag. */
-    long lagMs(LaneVector reached, LaneVector goal, long nowMs) {
+    public long lagMs(LaneVector reached, LaneVector goal, long nowMs) {
         goals.add(new Goal(goal, nowMs));
         goals.removeIf(each -> distance(reached, each.positions) == 0);
         if (goals.size() > MAX_GOALS) {
@@ -28,8 +28,13 @@ final class Backlog {
         return goals.isEmpty() ? 0 : nowMs - goals.get(0).seenAtMs;
     }
 
+    /** Whether a goal has not been reached. */
+    boolean isOpen() {
+        return !goals.isEmpty();
+    }
+
     /** How many positions lie between a bound and a goal. The goal may have lanes that the bound lacks. */
-    static long distance(LaneVector reached, LaneVector goal) {
+    public static long distance(LaneVector reached, LaneVector goal) {
         return IntStream.range(0, goal.size())
                 .mapToLong(lane -> Math.max(0, goal.get(lane) - (lane < reached.size() ? reached.get(lane) : 0)))
                 .sum();

@@ -19,8 +19,10 @@ final class DeadCount {
 
     private List<Object> counted = List.of();
     private long rows;
+    private boolean outdated;
 
     long of(Stores stores, Table table, Source source) {
+        outdated = false;
         if (table.edits().deadOrigins() == 0 && !source.hasOwnersDeletes()) {
             return 0;
         }
@@ -31,7 +33,13 @@ final class DeadCount {
             counted = state;
             budget.spend(beganNanos, System.nanoTime());
         }
+        outdated = !state.equals(counted);
         return rows;
+    }
+
+    /** Whether its last answer was an earlier count. */
+    boolean isOutdated() {
+        return outdated;
     }
 
     private static long count(Stores stores, Table table, Source source) {

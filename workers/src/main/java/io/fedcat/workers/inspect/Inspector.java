@@ -22,7 +22,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import io.fedcat.workers.Sleep;
 import java.util.Map;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +39,14 @@ import java.util.stream.Stream;
  */
 public final class Inspector extends Worker {
     private static final Duration EVERY = Duration.ofSeconds(2);
+
+    /** The inspectors of so few tables all begin with a round. */
+    private static final int FEW_TABLES = 100;
+
+    /** With more, the first rounds of the tables that have rows are spread over this time for each table. */
+    private static final Duration SPREAD_PER_TABLE = Duration.ofMillis(30);
+
+    private static final Duration LONGEST_SLEEP = Duration.ofDays(7);
 
     private record Counted(Snapshot snapshot, long rows) {}
 
@@ -49,10 +63,35 @@ public final class Inspector extends Worker {
     private final List<Concern> concerns = new ArrayList<>();
 
     private volatile List<SourceHealth> findings = List.of();
+    private Optional<Sleep> sleep = Optional.empty();
 
     public Inspector(WorkerContext context) {
         super(context, EVERY);
         this.catalog = new TableClient(context);
+    }
+
+    /** @param tables how many there are to inspect */
+    public static Optional<Sleep> firstSleep(Table table, int tables) {
+        if (tables <= FEW_TABLES) {
+            return Optional.empty();
+        }
+        Duration spread = SPREAD_PER_TABLE.multipliedBy(tables);
+        Sleep sleep = isUnwritten(table)
+                ? Sleep.about(LONGEST_SLEEP)
+                : Sleep.upTo(Duration.ofMillis(ThreadLocalRandom.current().nextLong(spread.toMillis())));
+        return Optional.of(sleep.orChangeOf(table));
+    }
+
+    /** What the cut alone tells: nothing, unless the table has never had a row. */
+    public static List<SourceHealth> findingsOf(Table table) {
+        return table.sources().stream()
+                .filter(source -> isUnwritten(table))
+                .map(source -> new SourceHealth(source.name(), source.kind(), 0L, 0, 0, 0))
+                .toList();
+    }
+
+    private static boolean isUnwritten(Table table) {
+        return table.sources().stream().allMatch(Source::isUnwritten);
     }
 
     /** What the last round found. It is empty until a round has ended. */
@@ -71,7 +110,29 @@ public final class Inspector extends Worker {
         concerns.clear();
         findings =
                 table.sources().stream().map(source -> inspect(table, source)).toList();
+        sleep = sleepAfter(table);
         return false;
+    }
+
+    @Override
+    public Optional<Sleep> sleep() {
+        return sleep;
+    }
+
+    /** Until the table changes or its rows can be overdue, unless it is timing something or has a count left to make. */
+    private Optional<Sleep> sleepAfter(Table table) {
+        boolean isTiming = Stream.concat(unpublished.values().stream(), unmoved.values().stream())
+                        .anyMatch(Backlog::isOpen)
+                || transactions.values().stream().anyMatch(OpenTransactions::isAnyOpen);
+        if (isTiming || dead.values().stream().anyMatch(DeadCount::isOutdated)) {
+            return Optional.empty();
+        }
+        Duration atMost = table.sources().stream()
+                .filter(source -> source.move() != null && ranges(source).anyMatch(range -> range.length() > 0))
+                .map(source ->
+                        Objects.requireNonNull(source.move()).every().duration().dividedBy(2))
+                .reduce(LONGEST_SLEEP, BinaryOperator.minBy(Comparator.naturalOrder()));
+        return Optional.of(Sleep.about(atMost).orChangeOf(table));
     }
 
     private SourceHealth inspect(Table table, Source source) {

@@ -22,6 +22,10 @@ final class OpenTransactions {
         this.source = source;
     }
 
+    boolean isAnyOpen() {
+        return !byLane.isEmpty();
+    }
+
     /** @param written read before the ends, so that a record which came in between is not taken for a hidden one */
     Optional<Concern> observe(LaneVector ends, LaneVector written, long nowMs) {
         int lanes = Math.min(ends.size(), written.size());

@@ -1,6 +1,7 @@
 package io.fedcat.workers.pool;
 
-import io.fedcat.model.report.TableList;
+import io.fedcat.model.table.TableName;
+import io.fedcat.workers.pool.KnownTable.Activity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,41 +10,66 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * Decides which tables a pool should claim next. Pools know of each other only through the claims that they hold. Each takes
- * the free tables, and then takes tables from the pool that has most, while that leaves the other with no fewer than itself.
- * Every such move brings the counts closer, so the moves end.
+ * Decides which tables a pool should take from others. Pools know of each other only through the claims that they hold. Each takes
+ * tables from the pool that has most, while that leaves the other with no fewer than itself. It evens out the busy tables first, then
+ * those and the live ones by moving live ones, and then all by moving idle ones. No step undoes an earlier one, so the moves end.
  */
 final class Balancer {
+    /** A change of pools costs requests and a moment's delay, which a smaller difference is not worth. */
+    private static final double TOLERATED = 1.1;
+
+    private static final int MOST_ACTIVE_AT_ONCE = 1024;
+    private static final int MOST_IDLE_AT_ONCE = 128;
+
+    record Placed(TableName name, String pool, Activity activity) {}
+
     private Balancer() {}
 
     /**
-     * @param tables those that this pool holds or could run
-     * @return the tables to claim, in random order so that pools seldom reach for the same one. Those with a pool are taken over.
+     * @param tables those that this pool holds or could take
+     * @return in random order for each activity, so that pools seldom reach for the same one
      */
-    static List<TableList.Entry> toClaim(String self, List<TableList.Entry> tables) {
-        List<TableList.Entry> shuffled = new ArrayList<>(tables);
+    static List<TableName> toTake(String self, List<Placed> tables) {
+        List<Placed> shuffled = new ArrayList<>(tables);
         Collections.shuffle(shuffled);
-        List<TableList.Entry> wanted = new ArrayList<>();
-        Map<String, Deque<TableList.Entry>> others = new HashMap<>();
-        int held = 0;
-        for (TableList.Entry table : shuffled) {
-            if (table.pool() == null) {
-                wanted.add(table);
-            } else if (table.pool().equals(self)) {
-                held++;
-            } else {
-                others.computeIfAbsent(table.pool(), pool -> new ArrayDeque<>()).add(table);
+        List<TableName> wanted = new ArrayList<>();
+        Map<String, Integer> counts = new HashMap<>();
+        for (Activity activity : Activity.values()) {
+            Map<String, Deque<TableName>> movable = new HashMap<>();
+            for (Placed table : shuffled) {
+                if (table.activity == activity) {
+                    counts.merge(table.pool, 1, Integer::sum);
+                    movable.computeIfAbsent(table.pool, pool -> new ArrayDeque<>())
+                            .add(table.name);
+                }
             }
-        }
-        while (!others.isEmpty()) {
-            Deque<TableList.Entry> richest = Collections.max(others.values(), Comparator.comparingInt(Deque::size));
-            if (richest.size() < held + wanted.size() + 2) {
-                break;
-            }
-            wanted.add(richest.remove());
+            movable.remove(self);
+            even(self, counts, movable, activity == Activity.IDLE ? MOST_IDLE_AT_ONCE : MOST_ACTIVE_AT_ONCE, wanted);
         }
         return wanted;
+    }
+
+    private static void even(
+            String self,
+            Map<String, Integer> counts,
+            Map<String, Deque<TableName>> movable,
+            int most,
+            List<TableName> wanted) {
+        for (int taken = 0; taken < most; taken++) {
+            Optional<Map.Entry<String, Deque<TableName>>> richest = movable.entrySet().stream()
+                    .filter(pool -> !pool.getValue().isEmpty())
+                    .max(Comparator.comparingInt(pool -> counts.getOrDefault(pool.getKey(), 0)));
+            int theirs = richest.map(pool -> counts.get(pool.getKey())).orElse(0);
+            int own = counts.getOrDefault(self, 0);
+            if (theirs < own + 2 || (taken == 0 && theirs <= TOLERATED * own)) {
+                return;
+            }
+            wanted.add(richest.orElseThrow().getValue().remove());
+            counts.merge(richest.orElseThrow().getKey(), -1, Integer::sum);
+            counts.merge(self, 1, Integer::sum);
+        }
     }
 }

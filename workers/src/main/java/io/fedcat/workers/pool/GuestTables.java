@@ -6,7 +6,7 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.report.TableList;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -33,8 +33,10 @@ import org.slf4j.LoggerFactory;
 final class GuestTables {
     private static final Logger LOG = LoggerFactory.getLogger(GuestTables.class);
 
-    /** Each costs a request, and a catalog may have a million tables. */
-    private static final int MAX_ASKED_PER_LOOK = 8;
+    /** Each costs a request. */
+    private static final int LEAST_ASKED_PER_LOOK = 8;
+
+    private static final int LOOKS_TO_ASK_ALL = 30;
 
     private static final Duration AFTER_A_FAILED_PROBE = Duration.ofSeconds(30);
 
@@ -54,31 +56,29 @@ final class GuestTables {
         this.create = create;
     }
 
-    /** @param others the tables that this pool does not hold */
-    void look(Collection<TableList.Entry> others) {
+    /** @param others the tables of other pools that may be heavy */
+    void look(Collection<TableName> others) {
         long now = System.nanoTime();
-        Set<TableName> names = others.stream().map(TableList.Entry::name).collect(Collectors.toSet());
-        dueAtNanos.keySet().retainAll(names);
-        others.stream()
-                .filter(table -> table.pool() != null)
-                .forEach(table -> dueAtNanos.putIfAbsent(table.name(), now));
+        dueAtNanos.keySet().retainAll(Set.copyOf(others));
+        others.forEach(table -> dueAtNanos.putIfAbsent(table, now));
         Stream<TableName> longestUnasked = dueAtNanos.entrySet().stream()
                 .filter(due -> due.getValue() - now <= 0 && takeovers.mayTry(due.getKey()))
                 .sorted(Comparator.comparingLong(due -> due.getValue() - now))
-                .limit(MAX_ASKED_PER_LOOK)
+                .limit(Math.max(LEAST_ASKED_PER_LOOK, others.size() / LOOKS_TO_ASK_ALL))
                 .map(Map.Entry::getKey);
         Map<TableName, CompletableFuture<Optional<Shared>>> asked = new HashMap<>();
         Stream.of(guests.keySet().stream(), probes.keySet().stream(), longestUnasked)
                 .flatMap(some -> some)
                 .distinct()
-                .forEach(table -> asked.put(
-                        table,
-                        names.contains(table) ? ask(table) : CompletableFuture.completedFuture(Optional.empty())));
+                .forEach(table -> asked.put(table, ask(table)));
         asked.forEach((table, answer) -> {
             dueAtNanos.replace(table, now);
             try {
                 await(answer).ifPresentOrElse(this::help, () -> leave(table));
             } catch (CatalogException e) {
+                if (e.code() == ErrorCode.UNKNOWN_TABLE) {
+                    leave(table);
+                }
                 LOG.debug("Could not ask whether {} needs help", table, e);
             }
         });
@@ -86,6 +86,11 @@ final class GuestTables {
 
     /** The publishers of a table that the pool now holds itself, which go on undisturbed. */
     Optional<PooledTable> promote(Table table) {
+        probes.remove(table.name());
+        return take(table);
+    }
+
+    private Optional<PooledTable> take(Table table) {
         if (guests.containsKey(table.name()) && guests.get(table.name()).id() != table.id()) {
             leave(table.name());
         }
@@ -132,7 +137,7 @@ final class GuestTables {
 
     private void help(Shared shared) {
         Table table = shared.table;
-        PooledTable guest = promote(table).orElse(null);
+        PooledTable guest = take(table).orElse(null);
         if (guest == null && shared.isPublished && !isReachable(table)) {
             return;
         }
@@ -142,8 +147,7 @@ final class GuestTables {
         }
         probes.remove(table.name());
         guests.put(table.name(), guest);
-        guest.run(table.schema().id(), JobPlan.ofPublishers(table));
-        guest.replaceLostJobs();
+        guest.run(table, JobPlan.ofPublishers(table));
     }
 
     /** A publisher that cannot reach the stores would take lanes from those that can. The answer comes in a later look. */
@@ -157,7 +161,7 @@ final class GuestTables {
         return probe.isDone();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a guest's stores to close.
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a guest's rounds to end.
     private void leave(TableName table) {
         probes.remove(table);
         PooledTable guest = guests.remove(table);

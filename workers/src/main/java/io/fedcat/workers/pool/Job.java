@@ -4,6 +4,7 @@ import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Concern;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
@@ -32,79 +33,163 @@ final class Job {
     /** Longer than the stores' clients wait, so that a round which will end with a reason gets to give it. */
     private static final Duration LOST_AFTER = Duration.ofSeconds(90);
 
-    /** In which queue a job's next round waits, and for how long. */
-    record Next(JobKind kind, Duration pause) {}
+    /** In which queue a job's next round waits, and for how long at least. */
+    record Next(JobKind kind, Duration pause, @Nullable Sleep sleep) {}
+
+    /** A sleep that has begun. */
+    record Nap(Sleep sleep, long sinceNanos) {}
+
+    /** The table that a job works for. The scheduler calls it under its lock, so it must not block. */
+    interface Owner {
+        Owner NONE = new Owner() {};
+
+        /** The servers that its rounds wait for, or null if its stores are all local. */
+        default @Nullable String site() {
+            return null;
+        }
+
+        default boolean isOutOfReach() {
+            return false;
+        }
+
+        /** One of its rounds has begun or ended. */
+        default void stir() {}
+
+        default void fellAsleep(Sleep sleep) {}
+    }
 
     private final String role;
     private final JobKind kind;
     private final WorkerContext context;
-    private final Worker worker;
+    private final Function<WorkerContext, Worker> create;
+    private final Owner owner;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     private Duration retryAfter = FIRST_RETRY;
     private @Nullable RuntimeException failure;
+    private volatile @Nullable Worker worker;
+    private volatile @Nullable Nap nap;
     private volatile @Nullable String problem;
     private volatile List<Concern> concerns = List.of();
     private volatile @Nullable Long failingSinceNanos;
     private volatile boolean hasRun;
+    private volatile boolean inRound;
     private volatile Duration blockedFor = Duration.ZERO;
+    private volatile long computedNanos;
 
     /** @param role what the worker does, for people */
     Job(String role, JobKind kind, WorkerContext context, Function<WorkerContext, Worker> create) {
+        this(role, kind, context, create, Owner.NONE);
+    }
+
+    Job(String role, JobKind kind, WorkerContext context, Function<WorkerContext, Worker> create, Owner owner) {
         this.role = role;
         this.kind = kind;
-        this.context = context.withListener(context.listener().andThen(this::observe));
-        this.worker = create.apply(this.context);
+        this.context = context;
+        this.create = create;
+        this.owner = owner;
     }
 
     JobKind kind() {
         return kind;
     }
 
+    Owner owner() {
+        return owner;
+    }
+
+    /** Null before the first round, and during a long sleep. */
+    @Nullable
     Worker worker() {
         return worker;
     }
 
-    /** Completes once the worker has been closed. */
+    /** Null unless it sleeps, and nothing has woken it yet. */
+    @Nullable
+    Nap nap() {
+        return nap;
+    }
+
+    void setNap(@Nullable Nap newNap) {
+        nap = newNap;
+    }
+
+    /** Completes once the job has been closed. */
     CompletableFuture<Void> ended() {
         return ended;
     }
 
     Next round() {
         long began = System.nanoTime();
+        inRound = true;
         failure = null;
+        Next next = null;
         boolean more = false;
         try {
-            more = worker.round();
+            Worker own = worker;
+            if (own == null) {
+                own = create.apply(observed());
+                worker = own;
+            }
+            more = own.round();
+            next = more
+                    ? new Next(kind, Duration.ZERO, null)
+                    : failure == null ? new Next(kind, own.pause(), own.sleep().orElse(null)) : null;
         } catch (RuntimeException e) {
-            context.reportFailure(e);
+            observed().reportFailure(e);
         } catch (Error e) {
             // Such as a library that only this table's store needs, and that is missing.
-            context.reportFailure(new IllegalStateException(e));
+            observed().reportFailure(new IllegalStateException(e));
         }
-        problem = failure != null ? describe(failure) : worker.obstacle().orElse(null);
-        concerns = worker.concerns();
+        Optional<Worker> made = Optional.ofNullable(worker);
+        problem = failure != null
+                ? describe(failure)
+                : made.flatMap(Worker::obstacle).orElse(null);
+        concerns = made.map(Worker::concerns).orElse(concerns);
         failingSinceNanos = failure == null || more || isCatalogDown(failure)
                 ? null
                 : Objects.requireNonNullElse(failingSinceNanos, began);
         hasRun = hasRun || !more;
-        if (failure == null || more) {
+        owner.stir();
+        inRound = false;
+        if (next != null) {
             retryAfter = FIRST_RETRY;
-            return new Next(kind, more ? Duration.ZERO : worker.pause());
+            return next;
         }
-        Next next = new Next(isCatalogDown(failure) ? kind : JobKind.RETRY, retryAfter);
+        next = new Next(isCatalogDown(failure) ? kind : JobKind.RETRY, retryAfter, null);
         retryAfter = Collections.min(List.of(retryAfter.multipliedBy(2), LAST_RETRY));
         return next;
     }
 
-    void close() {
+    /** The next round makes another. */
+    void closeWorker() {
+        Worker closing = worker;
+        worker = null;
         try {
-            worker.close();
+            if (closing != null) {
+                closing.close();
+            }
         } catch (RuntimeException e) {
             context.reportFailure(e);
+        }
+    }
+
+    void close() {
+        try {
+            closeWorker();
         } finally {
             ended.complete(null);
         }
+    }
+
+    /** The processor time of all its rounds. */
+    long computedNanos() {
+        return computedNanos;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the scheduler writes it, under its lock.
+    void charge(long nanos) {
+        computedNanos += nanos;
     }
 
     /** Notes for how long the present round has used next to no processor time, and had no answer from a store. */
@@ -117,6 +202,10 @@ final class Job {
         Long since = failingSinceNanos;
         return blockedFor.compareTo(STUCK_AFTER) > 0
                 || (since != null && System.nanoTime() - since > STUCK_AFTER.toNanos());
+    }
+
+    boolean isInRound() {
+        return inRound;
     }
 
     /** Whether a round has ended that left nothing to do at once. */
@@ -141,6 +230,10 @@ final class Job {
 
     List<Concern> concerns() {
         return concerns;
+    }
+
+    private WorkerContext observed() {
+        return context.withListener(context.listener().andThen(this::observe));
     }
 
     private void observe(Event event) {

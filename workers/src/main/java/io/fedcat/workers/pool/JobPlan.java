@@ -52,7 +52,8 @@ record JobPlan(
         this(role, kind, settings, create, table -> Optional.empty());
     }
 
-    static List<JobPlan> of(Table table, int cores, @Nullable Path inbox) {
+    /** @param tables how many the pools share */
+    static List<JobPlan> of(Table table, int cores, @Nullable Path inbox, int tables) {
         List<String> locations = table.sources().stream().map(Source::location).toList();
         List<JobPlan> plans = new ArrayList<>();
         for (Source source : table.sources()) {
@@ -102,7 +103,8 @@ record JobPlan(
                         table.sources().stream()
                                 .map(source -> Optional.ofNullable(source.move()))
                                 .toList()),
-                Inspector::new));
+                Inspector::new,
+                cut -> Inspector.firstSleep(cut, tables)));
         if (OverlapWatch.isNeededFor(table)) {
             plans.add(new JobPlan("check against attached history", JobKind.COLLECT, locations, OverlapWatch::new));
         }

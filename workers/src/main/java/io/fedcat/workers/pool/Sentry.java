@@ -1,69 +1,65 @@
 package io.fedcat.workers.pool;
 
 import io.fedcat.client.FedcatClient;
-import io.fedcat.model.Limits;
 import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.report.TableList;
+import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 
-/** Notices between two long listings that a pool has lost its claims, and which tables have been created or defined anew. */
+/** Notices between two long listings that a pool has lost its claims. One that dies loses them all, so a few tell of the others. */
 final class Sentry {
-    private static final int MAX_ASKED_PER_LOOK = 32;
+    private static final int MAX_POOLS_PER_LOOK = 32;
+
+    /** A dead pool's claims expire over a second or two. When so many are gone, few are left, and those are found later. */
+    private static final int SAMPLE = 16;
 
     private final FedcatClient client;
-    private final List<List<TableList.Entry>> byPool;
-    private long seenVersion;
+    private final Directory directory;
+    private final String self;
 
-    /** @param version that of the listing's first page */
-    Sentry(FedcatClient client, Collection<TableList.Entry> listed, long version) {
-        this.seenVersion = version;
+    Sentry(FedcatClient client, Directory directory, String self) {
         this.client = client;
-        this.byPool = new ArrayList<>(listed.stream()
-                .filter(table -> table.pool() != null)
-                .collect(Collectors.groupingBy(table -> Objects.requireNonNull(table.pool())))
-                .values());
+        this.directory = directory;
+        this.self = self;
     }
 
-    /** Those since it last answered. It is empty if they fill a page, so that only a listing would show them all. */
-    Optional<List<TableList.Entry>> newDefinitions(List<TablePattern> patterns) {
-        long since = seenVersion;
-        String namespace = patterns.size() == 1 ? patterns.get(0).namespace() : null;
-        TableList page = client.tablesDefinedAfter(since, namespace, Limits.PAGE_SIZE)
-                .exceptionally(failure -> new TableList(since, List.of(), false))
-                .join();
-        seenVersion = page.version();
-        return page.more()
-                ? Optional.empty()
-                : Optional.of(page.tables().stream()
-                        .filter(table -> patterns.stream().anyMatch(pattern -> pattern.matches(table.name())))
-                        .toList());
+    /** Gives the pools that seem to be gone. */
+    List<String> look() {
+        List<String> others = new ArrayList<>(directory.pools());
+        others.remove(self);
+        Collections.shuffle(others);
+        List<String> asked = others.subList(0, Math.min(others.size(), MAX_POOLS_PER_LOOK));
+        return haveLostAll(haveLostAll(asked, 1), SAMPLE);
     }
 
-    /** A pool that dies loses all its claims, so asking for one is enough. */
-    boolean findsAnAbandonedTable() {
-        Collections.rotate(byPool, MAX_ASKED_PER_LOOK);
-        List<CompletableFuture<Boolean>> asked = byPool.stream()
-                .limit(MAX_ASKED_PER_LOOK)
-                .map(tables ->
-                        hasLostItsPool(tables.get(ThreadLocalRandom.current().nextInt(tables.size()))))
+    private List<String> haveLostAll(List<String> pools, int tables) {
+        List<List<CompletableFuture<Boolean>>> answers = pools.stream()
+                .map(pool -> ThreadLocalRandom.current()
+                        .ints(tables, 0, directory.heldBy(pool).size())
+                        .distinct()
+                        .mapToObj(index -> hasLost(pool, directory.heldBy(pool).get(index).name))
+                        .toList())
                 .toList();
-        return asked.stream().anyMatch(CompletableFuture::join);
+        List<String> gone = new ArrayList<>();
+        for (int i = 0; i < pools.size(); i++) {
+            if (answers.get(i).stream().allMatch(CompletableFuture::join)) {
+                gone.add(pools.get(i));
+            }
+        }
+        return gone;
     }
 
-    /** A failure is no sign of it: the table may have been dropped, and a catalog that is too busy to answer needs no more listings. */
-    private CompletableFuture<Boolean> hasLostItsPool(TableList.Entry table) {
-        return client.claims(table.name())
-                .handle((found, failure) -> failure == null
-                        && found.claims().stream()
+    /** A catalog that is too busy to answer needs no more claims. */
+    private CompletableFuture<Boolean> hasLost(String pool, TableName table) {
+        return client.claims(table)
+                .handle((found, failure) -> failure != null
+                        ? Cuts.isDropped(failure)
+                        : found.claims().stream()
                                 .noneMatch(claim -> claim.kind() == ClaimKind.POOL
-                                        && claim.holder().equals(table.pool())));
+                                        && claim.holder().equals(pool)
+                                        && PoolClaims.isOwners(claim)));
     }
 }

@@ -1,26 +1,12 @@
 package io.fedcat.workers.pool;
 
 import static io.fedcat.client.Blocking.await;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.HeldClaim;
-import io.fedcat.client.PinnedCut;
 import io.fedcat.data.disk.Disk;
-import io.fedcat.model.FormatLevel;
-import io.fedcat.model.Limits;
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.report.HealthList;
-import io.fedcat.model.report.PoolReport;
-import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.report.TableList;
-import io.fedcat.model.request.AcquireClaim;
-import io.fedcat.model.request.Outcome;
-import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
@@ -28,20 +14,19 @@ import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,57 +40,74 @@ import org.slf4j.LoggerFactory;
  * <p>A pool in which a table is stuck says so in its reports, and keeps trying. Another pool takes the table over if it can reach
  * the stores, which it checks before any takeover. So a table is never left without a pool to report on it.
  *
+ * <p>Most tables sleep, and the pool's thread attends only to those in which something happens; see {@link Attention}.
+ *
  * <p>A heavy table is published by all pools together; see {@link GuestTables}.
  */
 public final class WorkerPool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
-    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
-    private static final Duration REPORT_EVERY = Duration.ofSeconds(2);
-    private static final Duration SEEK_OFFERS_EVERY = Duration.ofSeconds(5);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration TEND_EVERY = Duration.ofSeconds(1);
     private static final Duration RETRY_CLAIM_AFTER = Duration.ofSeconds(10);
-
-    /** For a heavy table. Without a renderer, its readers soon decode so much that they starve the publishers. */
-    private static final Duration BRIEF_CLAIM = Duration.ofSeconds(2);
+    private static final Duration OFFER_AFTER = Duration.ofSeconds(30);
 
     /** A worker may be killed at any line. Letting it finish only spares its successor the wait for its claim. */
     private static final Duration GRACE = Duration.ofSeconds(5);
 
-    /** Pools that start together then split the free tables, and take few from each other afterwards. */
-    private static final int MAX_CLAIMS_PER_LOOK = 128;
+    /** It begins with few, since pools that start together learn of each other only by being refused. */
+    private static final int FEWEST_CLAIMS_AT_ONCE = 128;
 
-    /** A pool that lists more tables than this rests in proportion, or it would keep one of a node's cores busy. */
-    private static final int FEW_TABLES = 10_000;
+    private static final int MOST_CLAIMS_AT_ONCE = 1024;
 
-    private static final int REST_PER_LISTING = 10;
+    /** In a larger catalog only busy tables are asked whether they need help. */
+    private static final int FEW_TABLES = 64;
+
+    private static final int MOST_LOGGED_BY_NAME = 128;
 
     private final FedcatClient client;
-    private final StoreSettings settings;
     private final PoolOptions options;
     private final String name;
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final Scheduler scheduler = new Scheduler(cores);
+    private final Stores stores;
+    private final Attention attention = new Attention();
+    private final Queue<HeldClaim> lostClaims = new ConcurrentLinkedQueue<>();
     private final CountDownLatch stop = new CountDownLatch(1);
     private final CompletableFuture<Void> ended;
 
     // Only the pool's own thread uses what follows.
     private final Map<TableName, PooledTable> held = new HashMap<>();
-    private final DroppedTables dropped = new DroppedTables(scheduler, this::contextOf);
-    private final Map<TableName, Long> refusedAtNanos = new HashMap<>();
-    private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
+    private final Directory directory = new Directory();
+    private final LaneBudget lanes = new LaneBudget();
+    private final Room room = new Room();
+    private final Overload overload = new Overload(scheduler, OFFER_AFTER);
+    private final List<PooledTable> unread = new ArrayList<>();
+    private final DroppedTables dropped;
+    private final Lookout lookout;
+    private final FreeTables free;
+    private final PoolClaims claims;
     private final Takeovers takeovers;
+    private final Rebalancing rebalancing;
     private final GuestTables guests;
-    private final LevelWatch concernsLevel;
-    private long reportedAtNanos = System.nanoTime();
-    private long soughtOffersAtNanos = System.nanoTime();
+    private final Reporter reporter;
+    private int claimsAtOnce = FEWEST_CLAIMS_AT_ONCE;
+    private boolean hasJustListed;
+    private long tendAtNanos = System.nanoTime();
+    private long reportAtNanos = System.nanoTime() + Reporter.EVERY.toNanos();
 
     private WorkerPool(FedcatClient client, StoreSettings settings, PoolOptions options) {
         this.client = client;
-        this.concernsLevel = new LevelWatch(client, FormatLevel.LEVEL_18);
-        this.settings = settings;
         this.options = options;
-        this.takeovers = new Takeovers(settings);
-        this.guests = new GuestTables(client, takeovers, this::pooled);
         this.name = options.name() + "-" + UUID.randomUUID().toString().substring(0, 6);
+        this.stores = Stores.onCallingThreads(settings);
+        this.dropped = new DroppedTables(scheduler, table -> contextOf(table, Stores.onCallingThreads(settings)));
+        this.lookout = new Lookout(client, options.tables(), name, directory, new Sightings());
+        this.free = new FreeTables(directory, name);
+        this.claims = new PoolClaims(client, name, options.claimTtl());
+        this.takeovers = new Takeovers(settings);
+        this.rebalancing = new Rebalancing(client, options.tables(), name, directory, takeovers);
+        this.guests = new GuestTables(client, takeovers, this::pooled);
+        this.reporter = new Reporter(client, name);
         this.ended = CompletableFuture.runAsync(this::run, task -> new Thread(task, "fedcat-pool").start());
     }
 
@@ -140,333 +142,309 @@ public final class WorkerPool implements AutoCloseable {
         LOG.info("The pool {} runs the workers of {}", name, options.tables());
         try (scheduler) {
             Duration pause = Duration.ZERO;
-            long lookAtNanos = System.nanoTime();
-            Sentry sentry = new Sentry(client, List.of(), 0);
             while (!stop.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
-                if (System.nanoTime() - lookAtNanos < 0
-                        && !sentry.findsAnAbandonedTable()
-                        && followDefinitions(sentry)) {
-                    report();
-                    continue;
-                }
                 try {
-                    long beganNanos = System.nanoTime();
-                    Listed found = list();
-                    Duration rest = found.tables().size() > FEW_TABLES
-                            ? Duration.ofNanos(REST_PER_LISTING * (System.nanoTime() - beganNanos))
-                            : Duration.ZERO;
-                    sentry = new Sentry(
-                            client, rest.isZero() ? List.of() : found.tables().values(), found.version());
-                    pause = look(found, rest) ? Duration.ZERO : LOOK_EVERY;
-                    lookAtNanos = System.nanoTime() + (pause.isZero() ? 0 : rest.toNanos());
+                    pause = look() ? Duration.ZERO : TICK;
                 } catch (CatalogException e) {
-                    LOG.warn("Could not list the tables, and goes on with those that it has: {}", e.getMessage());
-                    pause = LOOK_EVERY;
+                    LOG.warn("Could not ask the catalog, and goes on with the tables that it has: {}", e.getMessage());
+                    pause = TEND_EVERY;
                 }
                 report();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            awaitAll(
-                    Stream.of(held.values().stream().map(PooledTable::stop), guests.stop(), Stream.of(dropped.stop()))
-                            .flatMap(some -> some)
-                            .toList(),
-                    GRACE);
+            List<CompletableFuture<Void>> stopped = Stream.of(
+                            held.values().stream().map(PooledTable::stop), guests.stop(), Stream.of(dropped.stop()))
+                    .flatMap(some -> some)
+                    .toList();
+            awaitWithin(
+                    GRACE,
+                    CompletableFuture.allOf(stopped.toArray(CompletableFuture<?>[]::new))
+                            .whenCompleteAsync((unused, failure) -> stores.close()));
         }
     }
 
-    /**
-     * Brings the pool in line with the catalog. Returns whether more tables wait to be claimed.
-     *
-     * @param usableFor how long it may go on claiming the tables that were free in this listing
-     */
-    private boolean look(Listed found, Duration usableFor) {
-        long staleAtNanos = System.nanoTime() + usableFor.toNanos();
-        Map<TableName, TableList.Entry> listed = found.tables();
-        letGo(listed, held.keySet());
-        dropped.collect(found.dropped());
-        replan(listed);
-        held.values().forEach(PooledTable::replaceLostJobs);
-        refusedAtNanos.values().removeIf(at -> System.nanoTime() - at > RETRY_CLAIM_AFTER.toNanos());
-        List<TableList.Entry> wanted = wanted(listed);
-        Iterator<TableList.Entry> free =
-                wanted.stream().filter(table -> table.pool() == null).iterator();
-        int atOnce = Math.max(MAX_CLAIMS_PER_LOOK, listed.size() / 1000);
-        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = acquireNext(atOnce, free);
-        takeOver(wanted, attempts);
-        held.forEach((table, pooled) -> {
-            if (pooled.needsAnotherClaim() && !refusedAtNanos.containsKey(table)) {
-                attempts.put(
-                        table,
-                        acquire(definitionOf(Objects.requireNonNull(listed.get(table))), true, !pooled.isShared()));
+    /** Brings the pool a step closer to the catalog. Returns whether more is to be done at once. */
+    private boolean look() {
+        for (HeldClaim claim = lostClaims.poll(); claim != null; claim = lostClaims.poll()) {
+            PooledTable pooled = held.get(claim.claim().table());
+            if (pooled != null && pooled.isHeldBy(claim)) {
+                directory.setPool(pooled.name(), null);
+                letGo(pooled);
             }
-        });
-        attempts.forEach(this::adopt);
-        while (free.hasNext() && System.nanoTime() - staleAtNanos < 0 && stop.getCount() > 0) {
-            report();
-            acquireNext(atOnce, free).forEach(this::adopt);
         }
-        guests.look(listed.values().stream()
-                .filter(table -> !held.containsKey(table.name()))
-                .toList());
-        return free.hasNext();
+        boolean listing = lookout.look();
+        readOutdated();
+        boolean claiming = claimFree();
+        if (System.nanoTime() - tendAtNanos >= 0) {
+            tendAtNanos = System.nanoTime() + TEND_EVERY.toNanos();
+            tend();
+        }
+        if (!claiming) {
+            takeFromOthers();
+        }
+        return listing || claiming;
     }
 
-    /** Does the same for the tables that were defined during a rest. Returns false if they are too many for that. */
-    private boolean followDefinitions(Sentry sentry) {
-        Optional<List<TableList.Entry>> news = sentry.newDefinitions(options.tables());
-        news.filter(tables -> !tables.isEmpty()).ifPresent(tables -> {
-            Map<TableName, TableList.Entry> listed = new HashMap<>();
-            tables.forEach(table -> listed.put(table.name(), table));
-            letGo(listed, listed.keySet());
-            replan(listed);
-            Iterator<TableList.Entry> free = tables.stream()
-                    .filter(table -> table.sources() > 0 && table.pool() == null)
-                    .iterator();
-            while (free.hasNext() && stop.getCount() > 0) {
-                report();
-                acquireNext(MAX_CLAIMS_PER_LOOK, free).forEach(this::adopt);
+    private final class Sightings implements Lookout.Listener {
+        @Override
+        public void saw(TableList.Entry table) {
+            PooledTable pooled = held.get(table.name());
+            if (pooled == null) {
+                if (name.equals(table.pool())) {
+                    // The outcome of its claim was lost, so that will expire.
+                    directory.setPool(table.name(), null);
+                    directory.putOff(table.name(), TEND_EVERY);
+                }
+            } else if (table.id() != pooled.id()) {
+                giveUp(pooled);
+            } else if (!name.equals(table.pool())) {
+                letGo(pooled);
+            } else if (table.changedAt() != pooled.changedAt()) {
+                attention.outdate(pooled);
             }
-        });
-        return news.isPresent();
-    }
-
-    private Map<TableName, CompletableFuture<Optional<Acquired>>> acquireNext(
-            int most, Iterator<TableList.Entry> free) {
-        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
-        while (attempts.size() < most && free.hasNext()) {
-            TableList.Entry table = free.next();
-            attempts.put(table.name(), acquire(definitionOf(table), false, guests.has(table.name())));
         }
-        return attempts;
-    }
 
-    /** The tables that would even out the pools, and those that are stuck in other pools. */
-    private List<TableList.Entry> wanted(Map<TableName, TableList.Entry> listed) {
-        List<TableList.Entry> candidates = listed.values().stream()
-                .filter(table -> table.sources() > 0 && !refusedAtNanos.containsKey(table.name()))
-                .filter(table -> !isAnothers(table) || takeovers.mayTry(table.name()))
-                .toList();
-        Set<TableName> offered = candidates.stream().anyMatch(this::isAnothers) ? offered() : Set.of();
-        return Stream.concat(
-                        candidates.stream().filter(table -> isAnothers(table) && offered.contains(table.name())),
-                        Balancer.toClaim(name, candidates).stream())
-                .distinct()
-                .toList();
-    }
-
-    /** Probes run in the background, since a store may hang. A table is claimed in the first look after all have ended. */
-    private void takeOver(
-            List<TableList.Entry> wanted, Map<TableName, CompletableFuture<Optional<Acquired>>> attempts) {
-        if (probes.isEmpty()) {
-            wanted.stream()
-                    .filter(this::isAnothers)
-                    .limit(MAX_CLAIMS_PER_LOOK)
-                    .forEach(table ->
-                            probes.put(table.name(), definitionOf(table).thenCompose(takeovers::probe)));
-        } else if (probes.values().stream().allMatch(CompletableFuture::isDone)) {
-            probes.forEach((table, probe) -> {
-                if (!probe.isCompletedExceptionally()
-                        && !LaneBudget.admits(
-                                LaneBudget.chargeOf(probe.join()), probe.join().id(), held.values())) {
-                    refusedAtNanos.put(table, System.nanoTime());
-                } else if (!held.containsKey(table) && !attempts.containsKey(table)) {
-                    attempts.put(table, acquire(probe, true, guests.has(table)));
-                }
-            });
-            probes.clear();
-        }
-    }
-
-    private boolean isAnothers(TableList.Entry table) {
-        return table.pool() != null && !table.pool().equals(name);
-    }
-
-    /** The tables whose pools ask for help. It gives none while probes run, and none if it has asked lately. */
-    private Set<TableName> offered() {
-        Set<TableName> offered = new HashSet<>();
-        if (!probes.isEmpty() || System.nanoTime() - soughtOffersAtNanos < SEEK_OFFERS_EVERY.toNanos()) {
-            return offered;
-        }
-        soughtOffersAtNanos = System.nanoTime();
-        for (TablePattern pattern : options.tables()) {
-            TableName after = null;
-            HealthList page;
-            do {
-                page = await(client.health(pattern.namespace(), after, Limits.PAGE_SIZE));
-                for (TableHealth table : page.tables()) {
-                    after = table.name();
-                    if (table.problems().contains(PooledTable.OFFER)) {
-                        offered.add(table.name());
-                    }
-                }
-            } while (page.more());
-        }
-        return offered;
-    }
-
-    private record Listed(Map<TableName, TableList.Entry> tables, Set<TableList.Dropped> dropped, long version) {}
-
-    private Listed list() {
-        long version = Long.MAX_VALUE;
-        Set<TableList.Dropped> waiting = new HashSet<>();
-        Map<TableName, TableList.Entry> listed = new HashMap<>();
-        for (TablePattern pattern : options.tables()) {
-            TableName after = null;
-            TableList page;
-            do {
-                page = await(client.tables(pattern.namespace(), after, Limits.PAGE_SIZE));
-                version = Math.min(version, page.version());
-                for (TableList.Entry table : page.tables()) {
-                    after = table.name();
-                    if (pattern.matches(table.name())) {
-                        listed.put(table.name(), table);
-                    }
-                }
-            } while (page.more());
-            page.dropped().stream()
-                    .filter(table -> pattern.matches(table.name()))
-                    .forEach(waiting::add);
-        }
-        return new Listed(listed, waiting, version);
-    }
-
-    private void letGo(Map<TableName, TableList.Entry> listed, Set<TableName> among) {
-        for (TableName table : among.stream().filter(held::containsKey).toList()) {
-            TableList.Entry now = listed.get(table);
-            PooledTable pooled = Objects.requireNonNull(held.get(table));
-            if (now == null) {
+        @Override
+        public void gone(TableName table) {
+            PooledTable pooled = held.get(table);
+            if (pooled != null) {
                 LOG.info("{} was dropped. Its stores are freed once no cut of it is pinned", table);
-                held.remove(table).stop();
-            } else if (now.id() == pooled.id() && pooled.isShared() && !pooled.isStuck() && !name.equals(now.pool())) {
-                LOG.info("Only publishes {} for now, since its pool claim has ended", table);
-                guests.demote(table, held.remove(table));
-            } else if (now.id() != pooled.id() || !name.equals(now.pool())) {
-                LOG.info("Gives up {}, whose pool claim has ended", table);
-                if (pooled.isStuck()) {
-                    takeovers.lostWhileStuck(table);
-                }
-                held.remove(table).stop();
+                giveUp(pooled);
             }
+        }
+
+        @Override
+        public void listed(Set<TableList.Dropped> waiting, boolean all) {
+            dropped.collect(waiting);
+            hasJustListed = hasJustListed || all;
         }
     }
 
-    /** Sources and move policies change only with the schema id. */
-    private void replan(Map<TableName, TableList.Entry> listed) {
-        Map<TableName, CompletableFuture<Table>> definitions = new HashMap<>();
-        held.forEach((table, pooled) -> {
-            TableList.Entry now = listed.get(table);
-            if ((now != null && now.schemaId() > pooled.schemaId())
-                    || (pooled.isDeclined() && LaneBudget.admits(pooled.charge(), pooled.id(), held.values()))) {
-                definitions.put(table, client.cut(table).thenApply(PinnedCut::table));
-            }
-        });
-        forEachReadable(definitions, table -> plan(Objects.requireNonNull(held.get(table.name())), table));
-    }
-
-    /** A table whose cut fails keeps its workers until the next look. It may fail for good, so it must not end this look for the others. */
-    static void forEachReadable(Map<TableName, CompletableFuture<Table>> definitions, Consumer<Table> plan) {
-        definitions.forEach((table, definition) -> {
+    /** Shows each table that has changed, or in which a job has fallen asleep, a new cut. */
+    private void readOutdated() {
+        List<PooledTable> tables = attention.takeOutdated();
+        tables.removeIf(PooledTable::isStopped);
+        long askedAtNanos = System.nanoTime();
+        Map<TableName, CompletableFuture<Table>> cuts =
+                Cuts.of(client, tables.stream().map(PooledTable::name).toList());
+        Failures failures = new Failures();
+        for (PooledTable pooled : tables) {
             try {
-                plan.accept(await(definition));
-            } catch (CatalogException e) {
-                LOG.warn("Could not read the new definition of {}: {}", table, e.getMessage());
+                Table table = Objects.requireNonNull(cuts.get(pooled.name())).join();
+                boolean isPlanned = table.schema().id() == pooled.schemaId();
+                if (table.id() == pooled.id() && isHeld(pooled) && (!isPlanned || lanes.hasDeclined(table.name()))) {
+                    plan(pooled, table);
+                } else if (table.id() == pooled.id() && isPlanned) {
+                    pooled.see(table, askedAtNanos);
+                }
+            } catch (CompletionException e) {
+                // It may fail for good, so it must not end this look for the others.
+                unread.add(pooled);
+                failures.add(pooled.name(), e);
+            }
+        }
+        failures.warn("read");
+    }
+
+    /** Returns whether more wait to be claimed. */
+    private boolean claimFree() {
+        if (directory.free().isEmpty()) {
+            return false;
+        }
+        List<TableName> next = free.next(claimsAtOnce, () -> room.forMoreThan(held.size()));
+        if (free.awaitsOthers()) {
+            lookout.hurry();
+        }
+        if (next.isEmpty()) {
+            return false;
+        }
+        Map<TableName, CompletableFuture<PoolClaims.Attempt>> attempts = new HashMap<>();
+        Cuts.of(client, next).forEach((table, cut) -> {
+            boolean byFirstLane = guests.has(table);
+            attempts.put(table, cut.thenCompose(definition -> claims.acquire(definition, false, byFirstLane)));
+        });
+        boolean gotMost = adopt(attempts) > attempts.size() / 2;
+        claimsAtOnce = gotMost ? Math.min(MOST_CLAIMS_AT_ONCE, 2 * claimsAtOnce) : FEWEST_CLAIMS_AT_ONCE;
+        return !free.isEmpty();
+    }
+
+    private void takeFromOthers() {
+        if (hasJustListed && !free.awaitsOthers() && !overload.isBehind()) {
+            rebalancing.balance();
+        }
+        hasJustListed = false;
+        rebalancing.seekOffers(overload.isBehind());
+        if (!rebalancing.isUnderWay()) {
+            return;
+        }
+        Map<TableName, CompletableFuture<PoolClaims.Attempt>> attempts = new HashMap<>();
+        rebalancing.probed(() -> room.forMoreThan(held.size())).forEach((table, probe) -> {
+            boolean byFirstLane = guests.has(table);
+            if (!probe.isCompletedExceptionally() && !lanes.hasRoomFor(probe.join())) {
+                directory.putOff(table, RETRY_CLAIM_AFTER);
+            } else if (!held.containsKey(table)) {
+                attempts.put(table, probe.thenCompose(definition -> claims.acquire(definition, true, byFirstLane)));
             }
         });
+        adopt(attempts);
     }
 
-    private record Acquired(Table table, HeldClaim claim, boolean byFirstLane) {}
-
-    private CompletableFuture<Table> definitionOf(TableList.Entry entry) {
-        return client.cut(entry.name()).thenApply(PinnedCut::table);
-    }
-
-    /** Gives nothing if another pool was quicker. A free table is claimed by its first lane if publishers have seats in the others. */
-    private CompletableFuture<Optional<Acquired>> acquire(
-            CompletableFuture<Table> definition, boolean takeOver, boolean byFirstLane) {
-        return definition.thenCompose(table -> {
-            Source first = table.sources().get(0);
-            boolean hasSeats = first.kind() == SourceKind.LOG;
-            LaneSet lanes = byFirstLane && hasSeats ? LaneSet.of(0) : LaneSet.NONE;
-            return client.submit(new AcquireClaim(
-                            table.name(),
-                            first.name(),
-                            ClaimKind.POOL,
-                            lanes,
-                            name,
-                            Math.min(
-                                    PoolOptions.leavingTimeToStart(options.claimTtl())
-                                            .toMillis(),
-                                    byFirstLane && hasSeats ? BRIEF_CLAIM.toMillis() : Long.MAX_VALUE),
-                            takeOver))
-                    .thenCompose(outcome -> {
-                        if (outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.CLAIM_HELD) {
-                            return hasSeats && !byFirstLane
-                                    ? acquire(definition, false, true)
-                                    : completedFuture(Optional.empty());
-                        }
-                        HeldClaim claim = client.keepRenewed(outcome.orThrow().claim());
-                        return completedFuture(Optional.of(new Acquired(table, claim, byFirstLane)));
-                    });
-        });
-    }
-
-    private void adopt(TableName table, CompletableFuture<Optional<Acquired>> attempt) {
-        try {
-            attempt.join().ifPresent(acquired -> {
-                PooledTable pooled = held.get(table);
-                if (pooled == null) {
-                    pooled = guests.promote(acquired.table).orElseGet(() -> pooled(acquired.table));
-                    held.put(table, pooled);
-                    plan(pooled, acquired.table);
-                    LOG.info("Takes on {}", table);
-                }
-                pooled.hold(acquired.claim, acquired.byFirstLane);
-            });
-        } catch (CompletionException e) {
-            // As when the table is in quarantine, the pool's principal may not write to it, or a probe has failed.
-            LOG.warn("Could not claim {}: {}", table, e.getMessage());
-            refusedAtNanos.put(table, System.nanoTime());
+    private void tend() {
+        List<PooledTable> stirred = attention.stirred();
+        stirred.forEach(PooledTable::tend);
+        stirred.removeIf(table -> !isHeld(table));
+        overload.look(stirred);
+        unread.forEach(attention::outdate);
+        unread.clear();
+        lanes.fitting().stream().map(held::get).filter(Objects::nonNull).forEach(attention::outdate);
+        Map<TableName, CompletableFuture<PoolClaims.Attempt>> attempts = new HashMap<>();
+        for (PooledTable pooled : stirred) {
+            if (pooled.needsAnotherClaim() && directory.mayBeClaimed(pooled.name())) {
+                boolean byFirstLane = !pooled.isShared();
+                attempts.put(
+                        pooled.name(),
+                        client.cut(pooled.name()).thenCompose(cut -> claims.acquire(cut.table(), true, byFirstLane)));
+            }
         }
+        adopt(attempts);
+        guests.look((directory.size() <= FEW_TABLES ? directory.all() : directory.busy())
+                .stream()
+                        .filter(table -> table.pool != null && !held.containsKey(table.name))
+                        .map(table -> table.name)
+                        .toList());
+        scheduler.wakeUpTo(await(client.clock()).horizon());
+    }
+
+    /** Returns how many it has got. */
+    private int adopt(Map<TableName, CompletableFuture<PoolClaims.Attempt>> attempts) {
+        List<TableName> taken = new ArrayList<>();
+        Failures failures = new Failures();
+        attempts.forEach((table, attempt) -> {
+            try {
+                PoolClaims.Attempt outcome = attempt.join();
+                if (outcome instanceof PoolClaims.Acquired acquired && adopt(acquired)) {
+                    taken.add(table);
+                } else if (outcome instanceof PoolClaims.Taken other && !held.containsKey(table)) {
+                    // A claim in its own name has lost its outcome, and will expire.
+                    directory.setPool(table, name.equals(other.holder()) ? null : other.holder());
+                    directory.putOff(table, TEND_EVERY);
+                }
+            } catch (CompletionException e) {
+                // As when the table is in quarantine, the pool's principal may not write to it, or a probe has failed.
+                failures.add(table, e);
+                directory.putOff(table, Cuts.isCatalogDown(e) ? TEND_EVERY : RETRY_CLAIM_AFTER);
+                if (Cuts.isDropped(e) && !held.containsKey(table)) {
+                    directory.remove(table);
+                }
+            }
+        });
+        failures.warn("claim");
+        if (held.size() <= MOST_LOGGED_BY_NAME || taken.size() == 1) {
+            taken.forEach(table -> LOG.info("Takes on {}", table));
+        } else if (!taken.isEmpty()) {
+            LOG.info("Takes on {} and {} more tables, and now has {}", taken.get(0), taken.size() - 1, held.size());
+        }
+        return taken.size();
+    }
+
+    /** Returns whether the table is new to the pool. */
+    private boolean adopt(PoolClaims.Acquired acquired) {
+        Table table = acquired.table();
+        PooledTable pooled = held.get(table.name());
+        boolean isNew = pooled == null;
+        if (pooled == null) {
+            pooled = guests.promote(table).orElseGet(() -> pooled(table));
+            held.put(table.name(), pooled);
+            plan(pooled, table);
+            reporter.add(pooled);
+            if (pooled.isAtRest()) {
+                client.forget(table.name());
+            }
+        }
+        HeldClaim claim = acquired.claim();
+        pooled.hold(claim, acquired.byFirstLane());
+        var unused = claim.lost().thenRun(() -> lostClaims.add(claim));
+        directory.setPool(table.name(), name);
+        return isNew;
+    }
+
+    /** Its pool claim has ended. */
+    private void letGo(PooledTable pooled) {
+        if (pooled.isShared() && !pooled.isStuck()) {
+            LOG.info("Only publishes {} for now, since its pool claim has ended", pooled.name());
+            lanes.release(pooled.name());
+            held.remove(pooled.name());
+            guests.demote(pooled.name(), pooled);
+            return;
+        }
+        LOG.info("Gives up {}, whose pool claim has ended", pooled.name());
+        if (pooled.isOffered()) {
+            takeovers.lostWhileStuck(pooled.name());
+        }
+        giveUp(pooled);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for its rounds to end.
+    private void giveUp(PooledTable pooled) {
+        held.remove(pooled.name());
+        lanes.release(pooled.name());
+        pooled.disown();
+        pooled.stop();
+    }
+
+    private boolean isHeld(PooledTable pooled) {
+        return pooled.equals(held.get(pooled.name()));
     }
 
     private PooledTable pooled(Table table) {
-        return new PooledTable(table.id(), contextOf(table.name()), scheduler);
+        return new PooledTable(table.id(), contextOf(table.name(), stores), scheduler, attention);
     }
 
-    /** It has stores of its own, which its user must close. */
-    private WorkerContext contextOf(TableName table) {
-        return WorkerContext.of(client, Stores.onCallingThreads(settings), table, name)
+    private WorkerContext contextOf(TableName table, Stores opener) {
+        return WorkerContext.of(client, opener, table, name)
                 .withClaimTtl(options.claimTtl())
                 .withListener(options.listener());
     }
 
+    /** Sources and move policies change only with the schema id. */
     private void plan(PooledTable pooled, Table table) {
-        long charge = LaneBudget.chargeOf(table);
-        boolean admitted = LaneBudget.admits(charge, table.id(), held.values());
-        pooled.setCharge(charge, admitted);
-        pooled.run(table.schema().id(), admitted ? JobPlan.of(table, cores, options.inbox()) : List.of());
+        boolean admitted = lanes.admit(table);
+        pooled.setDeclined(!admitted);
+        pooled.run(table, admitted ? JobPlan.of(table, cores, options.inbox(), directory.size()) : List.of());
     }
 
-    /** A node that misses a report gets the next one, so nothing waits for the answers. */
     private void report() {
-        if (System.nanoTime() - reportedAtNanos < REPORT_EVERY.toNanos()) {
-            return;
-        }
-        reportedAtNanos = System.nanoTime();
-        List<PoolReport.Entry> entries = held.values().stream()
-                .map(PooledTable::report)
-                .map(entry -> entry.concerns().isEmpty() || concernsLevel.isReached() ? entry : entry.withoutConcerns())
-                .toList();
-        for (int first = 0; first < entries.size(); first += PoolReport.MAX_TABLES) {
-            client.report(new PoolReport(
-                    name, entries.subList(first, Math.min(first + PoolReport.MAX_TABLES, entries.size()))));
+        if (System.nanoTime() - reportAtNanos >= 0) {
+            reportAtNanos = System.nanoTime() + Reporter.EVERY.toNanos();
+            reporter.report(attention.stirred(), held.size(), this::isHeld);
         }
     }
 
-    private static void awaitAll(List<CompletableFuture<Void>> futures, Duration limit) {
-        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+    /** Thousands of tables may fail for one reason. */
+    private static final class Failures {
+        private final List<String> named = new ArrayList<>();
+        private int others;
+
+        void add(TableName table, CompletionException failure) {
+            if (named.size() < 8) {
+                named.add(table + ": " + failure.getMessage());
+            } else {
+                others++;
+            }
+        }
+
+        void warn(String verb) {
+            named.forEach(failure -> LOG.warn("Could not {} {}", verb, failure));
+            if (others > 0) {
+                LOG.warn("Could not {} {} more tables", verb, others);
+            }
+        }
+    }
+
+    private static void awaitWithin(Duration limit, CompletableFuture<Void> future) {
+        future.copy()
                 .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(late -> null)
                 .join();
