@@ -1,5 +1,6 @@
 package io.fedcat.workers.fold;
 
+import io.fedcat.workers.Sleep;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
@@ -54,6 +55,18 @@ public final class Folder extends Worker {
     /** Whether the last round may have had work, and found the claim taken. */
     private boolean isHeldUp;
 
+    /** Only a pool's folder has one. Any other does all that waits. */
+    private @Nullable FoldPace pace;
+
+    private Optional<Sleep> sleep = Optional.empty();
+
+    /** For a pool. */
+    public static Folder paced(WorkerContext context, String source, FoldPace pace) {
+        Folder folder = new Folder(context, source, DEFAULT_EVERY, DEFAULT_TARGET_BYTES);
+        folder.pace = pace;
+        return folder;
+    }
+
     /** @param targetBytes the size of file to compact towards; 0 to leave files as they are */
     public Folder(WorkerContext context, String source, Duration every, long targetBytes) {
         this(context, source, every, targetBytes, false);
@@ -83,7 +96,41 @@ public final class Folder extends Worker {
     @Override
     public boolean round() {
         isHeldUp = false;
+        sleep = Optional.empty();
         Table before = catalog.table();
+        if (pace == null) {
+            return work(before);
+        }
+        if (pace.isDue(before)) {
+            if (work(before)) {
+                return true;
+            }
+            // Only what it has looked at counts as done, and an edit may have come since.
+            Table after = catalog.table();
+            if (isHeldUp || !after.edits().equals(before.edits()) || hasWork(after, before)) {
+                return false;
+            }
+            pace.noteDone(after);
+            before = after;
+        }
+        sleep = pace.sleep(before);
+        return false;
+    }
+
+    @Override
+    public Optional<Sleep> sleep() {
+        return sleep;
+    }
+
+    /** Whether a round that began with one cut has left any of its work, as after a refusal. */
+    private boolean hasWork(Table after, Table before) {
+        List<Manifest> waited = before.source(source).files().manifests();
+        return after.source(source).files().manifests().stream().anyMatch(waited::contains)
+                || toCompact(after).isPresent()
+                || plainReaders.mustChange(after, after.source(source));
+    }
+
+    private boolean work(Table before) {
         if (before.source(source).writableFiles().manifests().isEmpty()
                 && toCompact(before).isEmpty()
                 && !plainReaders.mustChange(before, before.source(source))) {

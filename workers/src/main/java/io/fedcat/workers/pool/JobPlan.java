@@ -1,5 +1,6 @@
 package io.fedcat.workers.pool;
 
+import io.fedcat.workers.fold.FoldPace;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -61,11 +62,12 @@ record JobPlan(
             if (source.kind() == SourceKind.LOG) {
                 plans.add(publisher(source));
             } else if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
+                FoldPace pace = new FoldPace(name);
                 plans.add(new JobPlan(
                         "folder of '" + name + "'",
                         JobKind.FOLD,
                         List.of(source.location()),
-                        context -> new Folder(context, name, Folder.DEFAULT_EVERY, Folder.DEFAULT_TARGET_BYTES)));
+                        context -> Folder.paced(context, name, pace), pace::firstSleep));
             }
             if (LakeFollower.isNeededFor(source)) {
                 plans.add(new JobPlan(
