@@ -54,7 +54,8 @@ public final class FoldPace {
         }
         done = Seen.of(table, source);
         if (table.source(source).files().snapshot() != null) {
-            dueAtNanos = System.nanoTime() + Sleep.about(patience(table)).atMost().toNanos();
+            dueAtNanos =
+                    System.nanoTime() + Sleep.about(patience(table)).atMost().toNanos();
         }
         return sleep(table);
     }
@@ -78,7 +79,8 @@ public final class FoldPace {
         String name = source;
         Seen seen = done;
         boolean waits = !table.source(name).files().manifests().isEmpty();
-        return Optional.of(Sleep.upTo(dueAtNanos == null ? IDLE : Duration.ofNanos(Math.max(0, dueAtNanos - System.nanoTime())))
+        return Optional.of(Sleep.upTo(
+                        dueAtNanos == null ? IDLE : Duration.ofNanos(Math.max(0, dueAtNanos - System.nanoTime())))
                 .orWhen(later -> later.find(name)
                         .map(store -> !Seen.of(later, name).equals(seen)
                                 || hasEnough(store.files())

@@ -67,7 +67,8 @@ record JobPlan(
                         "folder of '" + name + "'",
                         JobKind.FOLD,
                         List.of(source.location()),
-                        context -> Folder.paced(context, name, pace), pace::firstSleep));
+                        context -> Folder.paced(context, name, pace),
+                        pace::firstSleep));
             }
             if (LakeFollower.isNeededFor(source)) {
                 plans.add(new JobPlan(
