@@ -117,8 +117,8 @@ record NodeHome(Path root) {
         }
     }
 
-    void writeClassPath(String entries) throws IOException {
-        Files.writeString(classPath(), quoted(Jvm.recordedClasses()) + "\n" + quoted(List.of("-cp", entries)));
+    void writeClassPath(String entries, NodeJdk jdk) throws IOException {
+        Files.writeString(classPath(), quoted(jdk.options(readJvmOptions())) + "\n" + quoted(List.of("-cp", entries)));
     }
 
     String logTail() {

@@ -37,14 +37,16 @@ final class NodeProcess {
     }
 
     void launch(List<String> prefix, Map<String, String> environment, String classPath) {
-        ProcessBuilder builder = new ProcessBuilder(command(prefix))
+        ProcessBuilder builder = new ProcessBuilder()
                 .directory(home.root().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(home.log().toFile()));
         builder.environment().putAll(environment);
+        NodeJdk jdk = NodeJdk.of(builder.environment());
+        builder.command(command(prefix, jdk));
         try {
-            home.writeClassPath(classPath);
+            home.writeClassPath(classPath, jdk);
             Process process = builder.start();
             launched = process;
             own(process.toHandle());
@@ -65,13 +67,13 @@ final class NodeProcess {
         return OptionalInt.of(process.exitValue());
     }
 
-    private List<String> command(List<String> prefix) {
+    private List<String> command(List<String> prefix, NodeJdk jdk) {
         List<String> command = new ArrayList<>();
         if (reaper == null) {
             command.add(Jvm.detacher());
         }
         command.addAll(prefix);
-        command.addAll(List.of(Jvm.JAVA.toString(), "@" + home.jvmOptions(), "@" + home.classPath(), MAIN_CLASS));
+        command.addAll(List.of(jdk.java().toString(), "@" + home.jvmOptions(), "@" + home.classPath(), MAIN_CLASS));
         command.add(home.config().toString());
         return command;
     }

@@ -11,8 +11,8 @@ import java.util.SplittableRandom;
  * each time (rendezvous hashing). So clients spread by the nodes' shares, a new node takes only its share of them, and
  * those of a failed node scatter over all the others.
  */
-record NodeRanking(long seed, String zone) {
-    List<URI> of(List<Listing> nodes) {
+public record NodeRanking(long seed, String zone) {
+    public List<URI> of(List<Listing> nodes) {
         return nodes.stream()
                 .sorted(Comparator.<Listing, Boolean>comparing(node -> !isNear(node))
                         .thenComparingDouble(this::draw))

@@ -153,6 +153,18 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 !nodes.noThreadPinning || running.isEmpty(),
                 "--no-thread-pinning is for nodes that the run starts. Start running ones with -Dfedcat.placement=off");
+        require(
+                !nodes.thinReaders
+                        || (system.equals("fedcat")
+                                && !nodes.secured
+                                && running.stream().allMatch(url -> "http".equals(url.getScheme()))),
+                "--thin-readers is for fedcat without TLS");
+        require(
+                nodes.javaHome == null || (system.equals("fedcat") && running.isEmpty()),
+                "--node-java-home is for nodes of fedcat that the run starts");
+        require(
+                nodes.javaHome == null || Files.isExecutable(nodes.javaHome.resolve("bin/java")),
+                "expected a JDK in " + nodes.javaHome + "; found no bin/java");
         require(holdSeconds > 0, "expected a --hold of at least one second");
         Report report = running.isEmpty() ? onOwnNodes(workload) : run(workload, running, null, Cores.divide(0, 0));
         Path page = ReportFiles.write(report, reportFile);

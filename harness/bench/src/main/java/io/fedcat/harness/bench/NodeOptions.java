@@ -64,6 +64,20 @@ final class NodeOptions {
     List<String> jvmOptions = new ArrayList<>();
 
     @Option(
+            names = "--node-java-home",
+            paramLabel = "DIR",
+            description = "The JDK of fedcat's nodes. They get the collector that 'fedcat server' would choose on it.")
+    @Nullable
+    Path javaHome;
+
+    // It halves the cores that the readers take. It is off because the shipped client is part of what a user waits for.
+    // Turn it on where the generator would be late. See journal/decisions/thin-readers.md.
+    @Option(
+            names = "--thin-readers",
+            description = "Make nine in ten of fedcat's readers thin ones, which cost half as much. Every answer is still checked.")
+    boolean thinReaders;
+
+    @Option(
             names = "--dir",
             paramLabel = "DIR",
             description =
@@ -90,7 +104,7 @@ final class NodeOptions {
 
     Tuning tuning(Workload workload) {
         return new Tuning(
-                Objects.requireNonNullElse(quickFailover, !workload.faults().isEmpty()), !noThreadPinning);
+                Objects.requireNonNullElse(quickFailover, !workload.faults().isEmpty()), !noThreadPinning, thinReaders);
     }
 
     /** @param mayAddReplicas whether the system has any */
@@ -106,6 +120,7 @@ final class NodeOptions {
                 home.toAbsolutePath(),
                 cores.nodes().stream().map(cores::prefix).toList(),
                 cores.nodes().size() - voters,
+                javaHome == null ? null : javaHome.toAbsolutePath(),
                 Stream.concat(Stream.of("-Xmx5g"), jvmOptions.stream()).toList(),
                 workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
                 secured,

@@ -29,6 +29,8 @@ public final class CheckedClient {
                     .add("%s: a client got version %d after %d".formatted(plan.name(), answer.version(), least));
         }
         highestVersion = Math.max(highestVersion, answer.version());
-        checker.check(plan, floor, answer, held.note(plan.number(), answer.table()));
+        long content = held.note(plan.number(), answer.table()).value();
+        Sighting sighting = new Sighting(plan.number(), answer.version(), answer.table().changedAt(), content);
+        checker.check(plan, floor, answer.pinnedForMs(), sighting);
     }
 }

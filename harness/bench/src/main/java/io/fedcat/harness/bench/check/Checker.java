@@ -1,7 +1,6 @@
 package io.fedcat.harness.bench.check;
 
 import io.fedcat.harness.bench.schedule.TablePlan;
-import io.fedcat.harness.bench.subject.Answer;
 import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.model.error.CatalogException;
 import java.time.Duration;
@@ -72,19 +71,17 @@ public final class Checker {
         }
     }
 
-    void check(TablePlan plan, long floor, Answer answer, Fingerprint content) {
+    /** @param floor what {@link #floor} said before the cut was asked for */
+    public void check(TablePlan plan, long floor, long pinnedForMs, Sighting sighting) {
         checked.increment();
-        if (answer.version() < floor) {
+        if (sighting.version() < floor) {
             findings.add("%s: a cut is stale: it has version %d, but %d was known before it was asked for"
-                    .formatted(plan.name(), answer.version(), floor));
+                    .formatted(plan.name(), sighting.version(), floor));
         }
-        if (answer.pinnedForMs() < leastPinMs) {
-            findings.add("%s: a cut is pinned for %d ms, but needs %d"
-                    .formatted(plan.name(), answer.pinnedForMs(), leastPinMs));
+        if (pinnedForMs < leastPinMs) {
+            findings.add("%s: a cut is pinned for %d ms, but needs %d".formatted(plan.name(), pinnedForMs, leastPinMs));
         }
-        highestKnown.raiseTo(answer.version());
-        Sighting sighting =
-                new Sighting(plan.number(), answer.version(), answer.table().changedAt(), content.value());
+        highestKnown.raiseTo(sighting.version());
         Sighting last = lastSent.get(plan.number());
         if (last == null || !last.covers(sighting)) {
             lastSent.set(plan.number(), sighting);

@@ -5,6 +5,7 @@ import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.local.NodeJdk;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -51,9 +52,12 @@ final class FedcatCluster implements Cluster {
             builder.secured(settings -> settings.withLimits(1 << 20, 1 << 20, 1 << 20));
         }
         LocalCluster cluster = (plan.cuttableLinks() ? builder.proxied().spareNodes(0) : builder).found();
+        Map<String, String> environment = plan.javaHome() == null
+                ? Map.of()
+                : Map.of(NodeJdk.HOME_VARIABLE, plan.javaHome().toString());
         try {
             IntStream.range(0, plan.nodes())
-                    .forEach(node -> cluster.node(node).runUnder(plan.prefixes().get(node), Map.of()));
+                    .forEach(node -> cluster.node(node).runUnder(plan.prefixes().get(node), environment));
             cluster.start();
             return new FedcatCluster(cluster);
         } catch (RuntimeException e) {

@@ -14,6 +14,7 @@ import io.fedcat.harness.bench.read.Crowd;
 import io.fedcat.harness.bench.read.Ramp;
 import io.fedcat.harness.bench.read.ReaderThread;
 import io.fedcat.harness.bench.read.ReadingRoom;
+import io.fedcat.harness.bench.read.ThinThread;
 import io.fedcat.harness.bench.schedule.Draws;
 import io.fedcat.harness.bench.schedule.Popularity;
 import io.fedcat.harness.bench.schedule.TablePlan;
@@ -22,6 +23,7 @@ import io.fedcat.harness.bench.subject.InTurn;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.bench.thin.Copies;
 import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.harness.bench.write.Workshop;
@@ -35,10 +37,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One generator's readers, writers and books, and what each of the coordinator's orders does with them. */
@@ -50,6 +54,9 @@ final class Generator {
 
     /** How often other machines are told the highest version known here. A staler cut than that, plus the trip, is caught. */
     private static final long ANNOUNCE_EVERY_NANOS = 200_000;
+
+    /** What the tenth of the readers that are not thin need of the readers' cores. */
+    private static final float SHIPPED_SHARE_OF_CORES = 0.25f;
 
     private final Message.Prepare plan;
     private final Subject subject;
@@ -69,6 +76,7 @@ final class Generator {
     private final ScheduledExecutorService books = Threads.single("books");
     private final Seats seats;
     private final List<ReaderThread> readerThreads;
+    private final List<ThinThread> thinThreads;
     private volatile @Nullable Timeline timeline;
 
     Generator(Message.Prepare plan, Seats seats, Link link, Consumer<Throwable> alarm) {
@@ -83,9 +91,10 @@ final class Generator {
         courier = new Courier(plan.share(), tables, link);
 
         subject = Subject.named(plan.system());
-        readerThreads = seats.readers().stream()
-                .map(unused -> ReaderThread.of(connect(1)))
-                .toList();
+        int cores = seats.readers().size();
+        int shipped = plan.tuning().thinReaders() ? Math.max(1, Math.round(cores * SHIPPED_SHARE_OF_CORES)) : cores;
+        readerThreads = Stream.generate(() -> ReaderThread.of(connect(1))).limit(shipped).toList();
+        thinThreads = plan.tuning().thinReaders() ? thinThreads(Math.max(1, cores - shipped)) : List.of();
 
         Readers readers = workload.readers();
         Duration hold = Duration.ofNanos(
@@ -102,6 +111,7 @@ final class Generator {
                 courier::post);
         Draws draws = new Draws(workload.seed());
         writers = new Writers(
+                tables,
                 new Workshop(draws, meter, checker, watch, Threads.single("writers' timer"), troubles::offer, alarm));
         crowd = new Crowd(
                 new ReadingRoom(
@@ -115,6 +125,7 @@ final class Generator {
                         Threads.single("readers' timer"),
                         courier::post),
                 readerThreads,
+                thinThreads,
                 plan.share());
     }
 
@@ -143,7 +154,7 @@ final class Generator {
             // Threads that a system's clients start for themselves must not be tied to the core that they began on.
             seatReaders(unused -> seats.all());
             crowd.connect();
-            seatReaders(thread -> List.of(seats.readers().get(thread)));
+            seatReaders(thread -> List.of(seats.readers().get(thread % seats.readers().size())));
             // The garbage of setting up would otherwise bring on a collection while the compilers need the cores.
             System.gc();
         } else if (order instanceof Message.Start start) {
@@ -164,17 +175,31 @@ final class Generator {
     }
 
     private Target connect(int threads) {
-        return traffic.watch(subject.connect(plan.nodes(), threads, plan.tuning()));
+        Target target = subject.connect(plan.nodes(), threads, plan.tuning());
+        traffic.watch(target::traffic);
+        return target;
+    }
+
+    private List<ThinThread> thinThreads(int count) {
+        Copies copies = new Copies(tables.size());
+        List<ThinThread> threads = Stream.generate(() -> new ThinThread(Threads.single("thin readers"), copies, plan.nodes()))
+                .limit(count)
+                .toList();
+        threads.forEach(thread -> traffic.watch(thread::traffic));
+        return threads;
     }
 
     private void seatReaders(IntFunction<List<Integer>> cores) {
         if (seats.pinned()) {
+            List<Executor> threads = Stream.concat(
+                            readerThreads.stream().map(ReaderThread::loop), thinThreads.stream().map(ThinThread::executor))
+                    .toList();
             InTurn.all(
-                    readerThreads.size(),
-                    readerThreads.size(),
+                    threads.size(),
+                    threads.size(),
                     thread -> CompletableFuture.runAsync(
                             () -> Affinity.moveThisThread(cores.apply(thread)),
-                            readerThreads.get(thread).loop()));
+                            threads.get(thread)));
         }
     }
 

@@ -48,6 +48,7 @@ public record Figures(
     private static final double MAX_LATE_MS = 1;
     private static final double FULL = 0.9;
     private static final List<String> KINDS = List.of("warm", "cold", "one_shot");
+    static final String THIN = "thin";
 
     /** A process's mean use of cores, its greatest memory and disk, and what it sent and turned away if it says. */
     public record Load(double cores, long residentBytes, long diskBytes, long sentBytes, long turnedAway) {
@@ -71,6 +72,9 @@ public record Figures(
         Map<String, Waits> byKind = new LinkedHashMap<>();
         KINDS.forEach(
                 kind -> byKind.put(kind, waits.apply(series -> series.kind().equals(kind))));
+        if (cuts.stream().anyMatch(series -> series.kind().equals(THIN))) {
+            byKind.put(THIN, waits.apply(series -> series.kind().equals(THIN)));
+        }
         Map<String, Long> events = new TreeMap<>();
         all.series(Series.Measure.EVENT)
                 .forEach(series ->

@@ -4,6 +4,7 @@ import io.fedcat.harness.bench.run.Mode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Figures for a terminal. */
 public final class Summary {
@@ -46,6 +47,12 @@ public final class Summary {
                 ms(cuts.p99Ms()),
                 ms(cuts.p999Ms()),
                 ms(cuts.maxMs())));
+        if (all.cutsByKind().containsKey(Figures.THIN)) {
+            lines.add("by client  p99 "
+                    + all.cutsByKind().entrySet().stream()
+                            .map(kind -> kind.getKey() + " " + ms(kind.getValue().p99Ms()))
+                            .collect(Collectors.joining(", ")));
+        }
         Shedding shedding = all.shedding();
         if (shedding.refused() > 0) {
             lines.add(format(

@@ -11,6 +11,11 @@ public record Group(
         Range.notNegative("weight", weight);
     }
 
+    /** Whether only corrections and schema changes ever change its tables. */
+    public boolean idle() {
+        return publishers.everyMs == 0 && movers.perTable == 0;
+    }
+
     /** About how many publishes and hand-offs of logs fall due in a second. */
     public double commitsPerS() {
         double publishes = publishers.everyMs > 0 ? 1000 / publishers.everyMs : 0;

@@ -96,13 +96,7 @@ final class Desk {
     }
 
     void execute(Runnable step) {
-        session.thread().execute(() -> {
-            try {
-                step.run();
-            } catch (RuntimeException e) {
-                workshop.alarm().accept(e);
-            }
-        });
+        workshop.execute(session, step);
     }
 
     /** Gets a cut, however many tries that takes. */
@@ -117,11 +111,7 @@ final class Desk {
     }
 
     CompletableFuture<Table> tryRead() {
-        long floor = workshop.checker().floor(plan.number());
-        return session.cut(plan.name()).thenApply(answer -> {
-            client.check(plan, floor, answer);
-            return answer.table();
-        });
+        return new WritingClients.Client(session, client).read(plan, workshop.checker());
     }
 
     /** A timer for commits that the workload asks for. */

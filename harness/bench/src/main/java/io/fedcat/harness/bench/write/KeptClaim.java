@@ -54,6 +54,19 @@ final class KeptClaim {
         });
     }
 
+    /** Stops renewing it, and gives its token. */
+    long retire() {
+        drop();
+        return token;
+    }
+
+    /** Uses a retired claim again, without renewing it. If it has ended, its first commit is refused and another is taken. */
+    void resume(long retired) {
+        token = retired;
+        identity++;
+        stopRenewing = () -> {};
+    }
+
     boolean hasSuperseded(long earlierToken) {
         return token > earlierToken;
     }

@@ -53,6 +53,20 @@ final class RowWriter {
         return filled;
     }
 
+    /** Gives the token with which the first rows were published, and stops renewing it. */
+    long retire() {
+        return claim.retire();
+    }
+
+    /** Goes on where a writer that published only the first rows has retired, and enters them in the record. */
+    void resume(long token, long filledAt) {
+        Publish first = topUpOf(token, desk.record.table().schema().id());
+        desk.record.saved(desk.record.sending(), first, filledAt);
+        claim.resume(token);
+        end = ROWS;
+        revision = LaneBounds.revisionAfter(revision, token);
+    }
+
     /** @param place where in its range the row lies, from 0 up to 1 */
     void correct(long dueAt, boolean overlapMove, double place) {
         long from = overlapMove ? start : end - (end - start) / 4;
@@ -96,12 +110,16 @@ final class RowWriter {
         }
     }
 
-    private void topUp(long token, long schemaId) {
+    private Publish topUpOf(long token, long schemaId) {
         LaneRange range = new LaneRange(0, end, start + ROWS, revision);
-        Publish publish = new Publish(desk.plan.name(), TablePlan.ROWS, token, schemaId, List.of(range));
+        return new Publish(desk.plan.name(), TablePlan.ROWS, token, schemaId, List.of(range));
+    }
+
+    private void topUp(long token, long schemaId) {
+        Publish publish = topUpOf(token, schemaId);
         desk.commit(topUps, publish, refusal -> {
             if (refusal.isEmpty()) {
-                end = range.to();
+                end = publish.ranges().get(0).to();
                 filled.complete(null);
             }
             ended(token, refusal);

@@ -50,6 +50,16 @@ final class TableWriters {
                 });
     }
 
+    /** It must be called on the thread of the table's client. */
+    static TableWriters wake(IdleTable idle, TablePlan plan, Workshop workshop) {
+        Replay replay = new Replay(plan.definition(workshop.draws()), idle.id(), idle.createdAt());
+        TableRecord record = new TableRecord(replay, workshop.checker().findings());
+        TableWriters writers = new TableWriters(
+                new Desk(plan, workshop, idle.client().session(), idle.client().checked(), record));
+        writers.rows.resume(idle.token(), idle.filledAt());
+        return writers;
+    }
+
     SchemaEditor editor(boolean uniqueFields) {
         if (editor == null) {
             editor = new SchemaEditor(desk, uniqueFields);

@@ -4,6 +4,7 @@ import io.fedcat.harness.bench.check.Checker;
 import io.fedcat.harness.bench.measure.Meter;
 import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.schedule.Draws;
+import io.fedcat.harness.bench.subject.Session;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
@@ -20,4 +21,15 @@ public record Workshop(
         Watch watch,
         ScheduledExecutorService timer,
         Consumer<String> troubles,
-        Consumer<Throwable> alarm) {}
+        Consumer<Throwable> alarm) {
+    /** Runs a step on a client's thread. */
+    void execute(Session session, Runnable step) {
+        session.thread().execute(() -> {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                alarm.accept(e);
+            }
+        });
+    }
+}

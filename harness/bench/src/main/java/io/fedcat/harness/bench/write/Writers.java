@@ -21,9 +21,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The writers of all the tables that one generator owns, with their records and stores. */
 public final class Writers {
@@ -33,7 +37,16 @@ public final class Writers {
     private final Workshop workshop;
     private final Map<Integer, TableWriters> tables = new ConcurrentHashMap<>();
 
-    public Writers(Workshop workshop) {
+    /** By number, the tables that began idle. One that is in {@link #tables} too has woken. */
+    private final AtomicReferenceArray<IdleTable> idle;
+
+    private final List<TablePlan> allPlans;
+    private volatile @Nullable Timeline started;
+
+    /** @param allPlans of all generators' tables */
+    public Writers(List<TablePlan> allPlans, Workshop workshop) {
+        this.allPlans = allPlans;
+        this.idle = new AtomicReferenceArray<>(allPlans.size());
         this.workshop = workshop;
     }
 
@@ -47,12 +60,21 @@ public final class Writers {
             return InTurn.on(
                             client.session().thread(),
                             () -> TableWriters.create(plan, workshop, client.session(), client.checked()))
-                    .thenAccept(writers -> tables.put(plan.number(), writers));
+                    .thenAcceptAsync(
+                            writers -> {
+                                if (plan.group().idle()) {
+                                    idle.set(plan.number(), IdleTable.of(writers, client));
+                                } else {
+                                    tables.put(plan.number(), writers);
+                                }
+                            },
+                            client.session().thread());
         });
     }
 
     /** @param tireless whether movers hand off as fast as they can, in place of their schedule and the publishers' */
     public void start(Timeline timeline, Workload workload, Popularity popularity, boolean tireless) {
+        started = timeline;
         tables.values().forEach(table -> table.desk.execute(() -> table.start(timeline, tireless)));
         Workload.Correctors correctors = workload.correctors();
         new Errands(timeline, popularity, "corrections", correctors.perS(), random -> {
@@ -72,12 +94,28 @@ public final class Writers {
     }
 
     public void check(Sighting sighting) {
-        deskOf(sighting.table()).record.check(sighting);
+        TableWriters table = tables.get(sighting.table());
+        if (table != null) {
+            table.desk.record.check(sighting);
+        } else if (!idle.get(sighting.table()).explains(sighting)) {
+            workshop.checker()
+                    .findings()
+                    .add("%s: a cut at version %d, last changed at %d, is not the idle table that was made"
+                            .formatted(allPlans.get(sighting.table()).name(), sighting.version(), sighting.changedAt()));
+        }
     }
 
     /** Scans a held cut against the table's stores. */
     public void scan(int table, Table cut) {
-        Desk desk = deskOf(table);
+        TableWriters writers = tables.get(table);
+        if (writers == null) {
+            whenAwake(table, woken -> scan(woken.desk, cut));
+        } else {
+            scan(writers.desk, cut);
+        }
+    }
+
+    private static void scan(Desk desk, Table cut) {
         try {
             desk.stores.scan(cut);
         } catch (CatalogException e) {
@@ -103,6 +141,14 @@ public final class Writers {
                 Desk desk = all.get(i).desk;
                 return InTurn.retrying(() -> InTurn.on(desk.session.thread(), desk::tryRead));
             });
+            int[] asleep = IntStream.range(0, idle.length())
+                    .filter(table -> idle.get(table) != null && !tables.containsKey(table))
+                    .toArray();
+            InTurn.all(asleep.length, SET_UP_AT_ONCE, i -> {
+                WritingClients.Client client = idle.get(asleep[i]).client();
+                return InTurn.retrying(() -> InTurn.on(
+                        client.session().thread(), () -> client.read(allPlans.get(asleep[i]), workshop.checker())));
+            });
         } catch (CompletionException e) {
             workshop.troubles().accept("the tables could not be read at the end of the run: " + e.getCause());
         }
@@ -119,8 +165,22 @@ public final class Writers {
         return all.stream().anyMatch(table -> table.desk.requestsUnderWay() > 0);
     }
 
-    private Desk deskOf(int table) {
-        return requireNonNull(tables.get(table)).desk;
+    /** Runs an action on a table's thread, if the table is this generator's. */
+    private void whenAwake(int number, Consumer<TableWriters> action) {
+        TableWriters awake = tables.get(number);
+        IdleTable asleep = idle.get(number);
+        if (awake != null) {
+            awake.desk.execute(() -> action.accept(awake));
+        } else if (asleep != null) {
+            workshop.execute(
+                    asleep.client().session(), () -> action.accept(tables.computeIfAbsent(number, this::wake)));
+        }
+    }
+
+    private TableWriters wake(int number) {
+        TableWriters woken = TableWriters.wake(idle.get(number), allPlans.get(number), workshop);
+        woken.start(requireNonNull(started), false);
+        return woken;
     }
 
     /** Poisson arrivals over all tables. Every generator draws them all, and acts on those of its own tables. */
@@ -152,11 +212,9 @@ public final class Writers {
         }
 
         private void arrive(long time) {
-            TableWriters table = tables.get(popularity.pick(random, time));
+            int table = popularity.pick(random, time);
             ObjLongConsumer<TableWriters> action = draw.apply(random);
-            if (table != null) {
-                table.desk.execute(() -> action.accept(table, time));
-            }
+            whenAwake(table, writers -> action.accept(writers, time));
             next();
         }
     }

@@ -7,8 +7,10 @@ import io.fedcat.harness.bench.check.Checker;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -27,7 +29,16 @@ final class WritingClients {
     /** Further groups share the threads of these. */
     private static final int MAX_GROUPS_APART = 16;
 
-    record Client(Session session, CheckedClient checked) {}
+    record Client(Session session, CheckedClient checked) {
+        /** Gets a cut and checks it. It must be called on the session's thread. */
+        CompletableFuture<Table> read(TablePlan plan, Checker checker) {
+            long floor = checker.floor(plan.number());
+            return session.cut(plan.name()).thenApply(answer -> {
+                checked.check(plan, floor, answer);
+                return answer.table();
+            });
+        }
+    }
 
     record Pairing(TablePlan table, Client client) {}
 
