@@ -74,7 +74,8 @@ final class NodeOptions {
     // Turn it on where the generator would be late. See journal/decisions/thin-readers.md.
     @Option(
             names = "--thin-readers",
-            description = "Make nine in ten of fedcat's readers thin ones, which cost half as much. Every answer is still checked.")
+            description =
+                    "Make nine in ten of fedcat's readers thin ones, which cost half as much. Every answer is still checked.")
     boolean thinReaders;
 
     @Option(

@@ -30,7 +30,8 @@ public final class CheckedClient {
         }
         highestVersion = Math.max(highestVersion, answer.version());
         long content = held.note(plan.number(), answer.table()).value();
-        Sighting sighting = new Sighting(plan.number(), answer.version(), answer.table().changedAt(), content);
+        Sighting sighting =
+                new Sighting(plan.number(), answer.version(), answer.table().changedAt(), content);
         checker.check(plan, floor, answer.pinnedForMs(), sighting);
     }
 }

@@ -93,7 +93,9 @@ final class Generator {
         subject = Subject.named(plan.system());
         int cores = seats.readers().size();
         int shipped = plan.tuning().thinReaders() ? Math.max(1, Math.round(cores * SHIPPED_SHARE_OF_CORES)) : cores;
-        readerThreads = Stream.generate(() -> ReaderThread.of(connect(1))).limit(shipped).toList();
+        readerThreads = Stream.generate(() -> ReaderThread.of(connect(1)))
+                .limit(shipped)
+                .toList();
         thinThreads = plan.tuning().thinReaders() ? thinThreads(Math.max(1, cores - shipped)) : List.of();
 
         Readers readers = workload.readers();
@@ -154,7 +156,8 @@ final class Generator {
             // Threads that a system's clients start for themselves must not be tied to the core that they began on.
             seatReaders(unused -> seats.all());
             crowd.connect();
-            seatReaders(thread -> List.of(seats.readers().get(thread % seats.readers().size())));
+            seatReaders(thread ->
+                    List.of(seats.readers().get(thread % seats.readers().size())));
             // The garbage of setting up would otherwise bring on a collection while the compilers need the cores.
             System.gc();
         } else if (order instanceof Message.Start start) {
@@ -182,7 +185,8 @@ final class Generator {
 
     private List<ThinThread> thinThreads(int count) {
         Copies copies = new Copies(tables.size());
-        List<ThinThread> threads = Stream.generate(() -> new ThinThread(Threads.single("thin readers"), copies, plan.nodes()))
+        List<ThinThread> threads = Stream.generate(
+                        () -> new ThinThread(Threads.single("thin readers"), copies, plan.nodes()))
                 .limit(count)
                 .toList();
         threads.forEach(thread -> traffic.watch(thread::traffic));
@@ -192,14 +196,14 @@ final class Generator {
     private void seatReaders(IntFunction<List<Integer>> cores) {
         if (seats.pinned()) {
             List<Executor> threads = Stream.concat(
-                            readerThreads.stream().map(ReaderThread::loop), thinThreads.stream().map(ThinThread::executor))
+                            readerThreads.stream().map(ReaderThread::loop),
+                            thinThreads.stream().map(ThinThread::executor))
                     .toList();
             InTurn.all(
                     threads.size(),
                     threads.size(),
                     thread -> CompletableFuture.runAsync(
-                            () -> Affinity.moveThisThread(cores.apply(thread)),
-                            threads.get(thread)));
+                            () -> Affinity.moveThisThread(cores.apply(thread)), threads.get(thread)));
         }
     }
 

@@ -113,7 +113,8 @@ public final class GeneratorProcess {
             double added = workload.schemaChanges().perS() * share * seconds / group.count();
             double layoutBytes = 1000 + 70.0 * (group.columns() + added) + markBytes(workload, group, added / seconds);
             double held = Math.min(group.count(), Math.ceil(Session.HELD_TABLES * share));
-            live += (boundsBytes + layoutBytes) * (readers.clients() * held + (group.idle() ? 0.3 : 3.0) * group.count());
+            live += (boundsBytes + layoutBytes)
+                    * (readers.clients() * held + (group.idle() ? 0.3 : 3.0) * group.count());
             double holdsPerS =
                     Math.min(readers.cutsPerS() * share * readers.hold().fraction(), 30.0 * group.count());
             live += (boundsBytes + 2000)

@@ -42,7 +42,8 @@ public final class Crowd {
     private record GroupSeries(Series warm, Series cold, Series oneShot, Series thin) {
         static GroupSeries of(int group) {
             Function<String, Series> series = kind -> new Series(Series.Measure.CUT, kind, Integer.toString(group));
-            return new GroupSeries(series.apply("warm"), series.apply("cold"), series.apply("one_shot"), series.apply("thin"));
+            return new GroupSeries(
+                    series.apply("warm"), series.apply("cold"), series.apply("one_shot"), series.apply("thin"));
         }
     }
 
@@ -75,9 +76,7 @@ public final class Crowd {
     /** Has each client get one cut, which opens its connection. */
     public void connect() {
         connectThinClients();
-        int[] own = ownClients()
-                .filter(client -> !isThin(client % streamCount))
-                .toArray();
+        int[] own = ownClients().filter(client -> !isThin(client % streamCount)).toArray();
         TablePlan table = room.tables().get(0);
         InTurn.all(own.length, Math.max(4, CONNECT_AT_ONCE / share.count()), i -> {
             Reader reader = newReader(own[i]);
@@ -97,7 +96,8 @@ public final class Crowd {
                 .boxed()
                 .collect(groupingBy(client -> thinThreadOf(client % streamCount)))
                 .forEach((thread, numbers) -> {
-                    Iterator<ThinClient> connected = thread.connect(numbers.size()).join().iterator();
+                    Iterator<ThinClient> connected =
+                            thread.connect(numbers.size()).join().iterator();
                     numbers.forEach(number -> thinClients[number] = connected.next());
                 });
     }

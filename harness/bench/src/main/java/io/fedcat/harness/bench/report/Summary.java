@@ -50,7 +50,8 @@ public final class Summary {
         if (all.cutsByKind().containsKey(Figures.THIN)) {
             lines.add("by client  p99 "
                     + all.cutsByKind().entrySet().stream()
-                            .map(kind -> kind.getKey() + " " + ms(kind.getValue().p99Ms()))
+                            .map(kind ->
+                                    kind.getKey() + " " + ms(kind.getValue().p99Ms()))
                             .collect(Collectors.joining(", ")));
         }
         Shedding shedding = all.shedding();

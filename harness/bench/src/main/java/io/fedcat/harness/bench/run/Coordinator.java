@@ -57,7 +57,12 @@ public final class Coordinator {
         try (Generators generators = new Generators(results)) {
             prepare(generators);
             List<Offer> ramp = mode == Mode.LOAD ? Ramp.stepsOf(workload) : List.of();
-            long lead = LEAD + LEAD_PER_TABLE * workload.tables().stream().filter(group -> !group.idle()).mapToInt(Group::count).sum();
+            long lead = LEAD
+                    + LEAD_PER_TABLE
+                            * workload.tables().stream()
+                                    .filter(group -> !group.idle())
+                                    .mapToInt(Group::count)
+                                    .sum();
             long end = mode == Mode.CAPACITY ? Timeline.NEVER : Timeline.seconds(workload.durationS());
             Timeline timeline = new Timeline(
                     lead, ramp.isEmpty() ? warmupStart() : ramp.get(0).start(), end);

@@ -55,7 +55,10 @@ public final class Copies {
         Decoded known = lastDecoded.get(table.number());
         if (known == null || known.changedAt != changedAt || known.checksum != checksum.getValue()) {
             Table decoded = decode(part, TableDelta.blank(table.name()));
-            known = new Decoded(decoded.changedAt(), checksum.getValue(), Fingerprint.of(decoded).value());
+            known = new Decoded(
+                    decoded.changedAt(),
+                    checksum.getValue(),
+                    Fingerprint.of(decoded).value());
             lastDecoded.lazySet(table.number(), known);
         }
         return new Copy(known.changedAt, known.fingerprint, part);

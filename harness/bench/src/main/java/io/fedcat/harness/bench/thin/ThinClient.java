@@ -30,7 +30,8 @@ public final class ThinClient {
     private static final int TIMES_FOR_EACH_SILENT = 3;
 
     private final ThinLoop loop;
-    private final NodeRanking ranking = new NodeRanking(ThreadLocalRandom.current().nextLong(), "");
+    private final NodeRanking ranking =
+            new NodeRanking(ThreadLocalRandom.current().nextLong(), "");
     private final HeldCopies held = new HeldCopies();
     private List<ThinStream> ranked = List.of();
     private int newsHash;
@@ -117,7 +118,8 @@ public final class ThinClient {
         }
         if (problem.retryAfterMs() >= Problem.LASTING_MS) {
             long hintMs = problem.retryAfterMs();
-            restEndsNanos = System.nanoTime() + MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(hintMs / 4, hintMs));
+            restEndsNanos = System.nanoTime()
+                    + MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(hintMs / 4, hintMs));
             cut.fail(new CatalogException(problem));
         } else if (problem.code().httpStatus() == 503) {
             from.shun();

@@ -26,9 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A thin client's call stream to one node. It connects when told to, also after it has ended. */
 final class ThinStream {
-    private static final byte[] UPGRADE = "GET %s HTTP/1.1\r\nHost: fedcat\r\nConnection: upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n"
-            .formatted(Frames.PATH, Frames.PROTOCOL, Headers.LEVEL, FormatLevel.NEWEST)
-            .getBytes(US_ASCII);
+    private static final byte[] UPGRADE =
+            "GET %s HTTP/1.1\r\nHost: fedcat\r\nConnection: upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n"
+                    .formatted(Frames.PATH, Frames.PROTOCOL, Headers.LEVEL, FormatLevel.NEWEST)
+                    .getBytes(US_ASCII);
 
     /** How long a node is passed over after it has hung up or refused, and up to twice that by chance. */
     private static final long SHUNNED_NANOS = SECONDS.toNanos(1);
@@ -89,7 +90,8 @@ final class ThinStream {
         owed.add(cut);
         cut.owed++;
         loop.countRequest();
-        byte[] wanted = Wanted.encode(List.of(new Wanted(cut.table.name(), cut.base == null ? 0 : cut.base.changedAt())));
+        byte[] wanted =
+                Wanted.encode(List.of(new Wanted(cut.table.name(), cut.base == null ? 0 : cut.base.changedAt())));
         new StreamRequest(cut.id, StreamRequest.Kind.CUT, wantsNodes, wanted).write(loop.frame.clear());
         try {
             write(loop.frame.array(), loop.frame.size());
@@ -161,7 +163,9 @@ final class ThinStream {
 
     /** A socket that is full has a node that read nothing for thousands of requests. */
     private void write(byte[] bytes, int count) throws IOException {
-        if (requireNonNull(socket).write(loop.buffer.clear().put(bytes, 0, count).flip()) < count) {
+        if (requireNonNull(socket)
+                        .write(loop.buffer.clear().put(bytes, 0, count).flip())
+                < count) {
             throw new IOException("the node does not read");
         }
     }

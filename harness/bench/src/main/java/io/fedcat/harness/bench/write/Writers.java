@@ -101,7 +101,8 @@ public final class Writers {
             workshop.checker()
                     .findings()
                     .add("%s: a cut at version %d, last changed at %d, is not the idle table that was made"
-                            .formatted(allPlans.get(sighting.table()).name(), sighting.version(), sighting.changedAt()));
+                            .formatted(
+                                    allPlans.get(sighting.table()).name(), sighting.version(), sighting.changedAt()));
         }
     }
 
