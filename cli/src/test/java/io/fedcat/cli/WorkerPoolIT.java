@@ -37,7 +37,8 @@ class WorkerPoolIT extends OnOneNode {
     @Test
     void itFollowsTheDefinitionsOfTheTablesThatMatch() throws IOException {
         Path inbox = dir.resolve("inbox");
-        try (FedcatProcess pool = new FedcatProcess(cluster, "workers port.* --inbox " + inbox)) {
+        // So that even ten rows are worth caching.
+        try (FedcatProcess pool = new FedcatProcess(cluster, "workers port.* --inbox " + inbox, "-Dfedcat.segments=always")) {
             for (String table : List.of("port.calls", "other.calls")) {
                 create(
                                 table,
@@ -56,6 +57,7 @@ class WorkerPoolIT extends OnOneNode {
             awaitHealth("port", "healthy rows 9");
             try (Stores stores = new Stores()) {
                 await().atMost(PATIENCE)
+                        .ignoreException(IllegalStateException.class)
                         .until(() -> !stores.cache(now("port.calls"))
                                 .available(now("port.calls"))
                                 .files()

@@ -24,7 +24,7 @@ public enum Segmenting {
         this.positionsInLog = positionsInLog;
     }
 
-    static Segmenting ofThisProcess() {
+    public static Segmenting ofThisProcess() {
         String chosen = System.getProperty(PROPERTY, "when-busy");
         return switch (chosen) {
             case "never" -> NEVER;
@@ -44,6 +44,11 @@ public enum Segmenting {
     /** Whether a log that grows by so many records a second is heavy, so that its publishers should share it. */
     public boolean shares(double rate) {
         return rate >= recordsASecond;
+    }
+
+    /** How many uncached positions are worth a pool's renderer a file. */
+    public long leastRendered() {
+        return this == ALWAYS ? 1 : 4096;
     }
 
     /** Whether a mover should look into the cache of a log that shows so many positions. */

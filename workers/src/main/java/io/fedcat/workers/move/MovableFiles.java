@@ -1,7 +1,6 @@
 package io.fedcat.workers.move;
 
 import io.fedcat.model.FormatLevel;
-import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -14,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The cached files that one mover may hand off in place of its source's rows. */
 final class MovableFiles {
@@ -34,7 +32,7 @@ final class MovableFiles {
         if (TableCache.homeOf(table)
                         .filter(home -> intoRows || home.name().equals(route.to()))
                         .isEmpty()
-                || !context.segmenting().handsOff(positions(log))
+                || !context.segmenting().handsOff(Schedule.shown(table, log.name()))
                 || !new TableClient(context).level().has(FormatLevel.LEVEL_13)) {
             return List.of();
         }
@@ -47,11 +45,5 @@ final class MovableFiles {
 
     void avoid(DamagedCacheException file) {
         damaged.add(file.fileName());
-    }
-
-    private static long positions(Source log) {
-        return (long) IntStream.range(0, log.lanes().count())
-                .mapToDouble(lane -> LaneRange.shownBy(log, lane).length())
-                .sum();
     }
 }

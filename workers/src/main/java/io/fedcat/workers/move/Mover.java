@@ -16,6 +16,7 @@ import io.fedcat.stores.cached.DamagedCacheException;
 import io.fedcat.stores.core.cache.Cover;
 import io.fedcat.workers.Goal;
 import io.fedcat.workers.Patience;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -57,6 +58,7 @@ public final class Mover extends Worker {
     private final MovableFiles movable;
     private Optional<String> stopped = Optional.empty();
     private Optional<String> retentionRisk = Optional.empty();
+    private Optional<Sleep> sleep = Optional.empty();
     private boolean cutShort;
     private long nextCheckNanos = System.nanoTime();
 
@@ -84,8 +86,14 @@ public final class Mover extends Worker {
         return new Mover(context, route, InstantSource.system(), pace);
     }
 
+    /** What a pool that has just taken the table does in place of a first round. */
+    public static Sleep firstSleep(Table table, Route route) {
+        return MoverSleep.first(table, route);
+    }
+
     @Override
     public boolean round() {
+        sleep = Optional.empty();
         Table table = catalog.table();
         Target target = Target.of(context, table, route);
         stopped = stoppedLanes.advice(table, table.source(route.from()));
@@ -93,6 +101,9 @@ public final class Mover extends Worker {
         Optional<LaneSet> block = pace != null && pace.isIdle() ? Optional.empty() : freeAndDue(table, target);
         if (block.isEmpty()) {
             checkIdleLog(table);
+            if (pace != null && obstacle().isEmpty()) {
+                sleep = Optional.of(MoverSleep.after(table, route, pace.untilDue()));
+            }
             return false;
         }
         Optional<Turn> taken = Turn.tryTake(context, route.from(), ClaimKind.MOVE, block.get());
@@ -107,6 +118,11 @@ public final class Mover extends Worker {
                 Patience.giveWay();
             }
         }
+    }
+
+    @Override
+    public Optional<Sleep> sleep() {
+        return sleep;
     }
 
     @Override
@@ -163,7 +179,8 @@ public final class Mover extends Worker {
         // Most rounds find nothing due, and then need not ask the catalog for the claims.
         Optional<LaneSet> free = due.isEmpty() ? Optional.empty() : free(table, due, target);
         if (free.isEmpty() && pace != null) {
-            pace.noteIdle(pause().multipliedBy(9).dividedBy(10));
+            boolean mayWait = due.isEmpty() && Schedule.shown(table, route.from()) > 0;
+            pace.noteIdle(pause().multipliedBy(9).dividedBy(10), mayWait ? schedule.untilDue(table) : Duration.ZERO);
         }
         return free;
     }

@@ -1,13 +1,16 @@
 package io.fedcat.workers.move;
 
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.Table;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What the movers of one route remember together, in a process that runs thousands. Their first interval has a random length, so that tables
@@ -22,6 +25,7 @@ public final class Pace {
     private final Duration every;
     private final Duration firstInterval;
     private volatile long idleUntilNanos = System.nanoTime();
+    private volatile long dueAtNanos = idleUntilNanos;
 
     public Pace(Route route) {
         this(
@@ -33,6 +37,21 @@ public final class Pace {
     public Pace(Route route, Duration firstInterval) {
         this.every = route.every();
         this.firstInterval = firstInterval;
+    }
+
+    /**
+     * For a pool that takes a table. A long first interval is drawn only for the table's first hand-off, and alike in every pool. Otherwise
+     * each takeover would make half of the quiet tables due at once.
+     */
+    public static Pace of(Table table, Route route) {
+        if (!Schedule.isSlow(route)) {
+            return new Pace(route);
+        }
+        return new Pace(
+                route,
+                table.source(route.to()).isUnwritten()
+                        ? Duration.ofMillis(new SplittableRandom(table.id()).nextLong(route.every().toMillis()))
+                        : route.every());
     }
 
     Duration intervalOf(LaneSet block) {
@@ -57,7 +76,13 @@ public final class Pace {
         return System.nanoTime() - idleUntilNanos < 0;
     }
 
-    void noteIdle(Duration time) {
+    /** As the last mover that found nothing due has reckoned. */
+    Duration untilDue() {
+        return Duration.ofNanos(Math.max(0, dueAtNanos - System.nanoTime()));
+    }
+
+    void noteIdle(Duration time, Duration untilDue) {
+        dueAtNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(untilDue);
         idleUntilNanos = System.nanoTime() + time.toNanos();
     }
 }

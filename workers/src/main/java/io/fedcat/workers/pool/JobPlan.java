@@ -78,7 +78,7 @@ record JobPlan(
                         context -> new LakeFollower(context, name, LakeFollower.DEFAULT_EVERY)));
             }
             if (source.move() != null) {
-                plans.addAll(movers(source, source.move(), locations, cores));
+                plans.addAll(movers(table, source, source.move(), locations, cores));
             }
         }
         List<Source> rowStores = table.sources().stream()
@@ -96,7 +96,7 @@ record JobPlan(
         if (TableCache.homeOf(table).isPresent()
                 && table.sources().stream().anyMatch(source -> source.kind() != SourceKind.FILES)) {
             plans.add(new JobPlan(
-                    "renderer", JobKind.RENDER, locations, context -> new Renderer(context, Renderer.DEFAULT_EVERY)));
+                    "renderer", JobKind.RENDER, locations, Renderer::bySize, Renderer::firstSleep));
         }
         plans.add(new JobPlan(
                 "inspector",
@@ -146,20 +146,21 @@ record JobPlan(
     }
 
     /** A mover for each block of lanes, up to one for each core, so that a large table can use the whole process. */
-    private static List<JobPlan> movers(Source source, MovePolicy move, List<String> locations, int cores) {
+    private static List<JobPlan> movers(Table table, Source source, MovePolicy move, List<String> locations, int cores) {
         int lanes = source.lanes().count();
         int lanesPerHandOff = Math.max(MIN_LANES_PER_HAND_OFF, (lanes - 1) / MAX_BLOCKS + 1);
         int count = Math.min(cores, (lanes - 1) / lanesPerHandOff + 1);
-        // A hand-off begins a tenth of the interval early, so that it has ended when the interval is over.
-        Duration interval = move.every().duration().multipliedBy(9).dividedBy(10);
+        // A hand-off begins a tenth of the interval early, or a minute, so that it has ended when the interval is over.
+        Duration interval = move.every().duration().minusMillis(Math.min(move.every().ms() / 10, 60_000));
         Route route = new Route(source.name(), move.to(), move.leave().duration(), interval, lanesPerHandOff);
-        Pace pace = new Pace(route);
+        Pace pace = Pace.of(table, route);
         return IntStream.rangeClosed(1, count)
                 .mapToObj(number -> new JobPlan(
                         "mover of '" + source.name() + "'" + (number == 1 ? "" : " #" + number),
                         JobKind.MOVE,
                         List.of(route, locations),
-                        context -> Mover.paced(context, route, pace)))
+                        context -> Mover.paced(context, route, pace),
+ cut -> Optional.of(Mover.firstSleep(cut, route))))
                 .toList();
     }
 }

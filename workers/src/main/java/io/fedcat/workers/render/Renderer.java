@@ -3,6 +3,8 @@ package io.fedcat.workers.render;
 import io.fedcat.data.error.MisfitException;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.core.cache.TableCache;
+import io.fedcat.workers.Segmenting;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -10,6 +12,7 @@ import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -22,11 +25,33 @@ public final class Renderer extends Worker {
 
     private final TableClient catalog;
     private Set<String> reportedMisfits = Set.of();
+    private final long leastRows;
     private long beganAtNanos;
+    private Optional<Sleep> sleep = Optional.empty();
 
     public Renderer(WorkerContext context, Duration every) {
+        this(context, every, 1);
+    }
+
+    private Renderer(WorkerContext context, Duration every, long leastRows) {
         super(context, every);
         this.catalog = new TableClient(context);
+        this.leastRows = leastRows;
+    }
+
+    /** One for a process that runs thousands. It leaves a short tail for readers to decode, which costs less than its file's requests. */
+    public static Renderer bySize(WorkerContext context) {
+        return new Renderer(context, DEFAULT_EVERY, context.segmenting().leastRendered());
+    }
+
+    /** What a pool that has just taken the table does in place of a first round of that one. */
+    public static Optional<Sleep> firstSleep(Table table) {
+        return RendererSleep.first(table, Segmenting.ofThisProcess().leastRendered());
+    }
+
+    @Override
+    public Optional<Sleep> sleep() {
+        return sleep;
     }
 
     /** A round's own time counts, or every query would read that much more from the stores. */
@@ -40,7 +65,8 @@ public final class Renderer extends Worker {
     public boolean round() {
         beganAtNanos = System.nanoTime();
         Table table = catalog.table();
-        TableCache.Progress progress = context.stores().cache(table).render(table, catalog::level);
+        TableCache.Progress progress = context.stores().cache(table).render(table, catalog::level, leastRows);
+        sleep = RendererSleep.after(table, progress.left(), leastRows);
         if (progress.files() > 0) {
             String detail = "%d files, with %d positions from the stores and %d from other cached files"
                     .formatted(progress.files(), progress.decoded(), progress.copied());

@@ -95,6 +95,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -694,10 +695,9 @@ public final class IcebergStore implements FileStore {
     @Override
     public long confirmedRows(long token) {
         // The fence is tested last, since a restored catalog raises it before it confirms anything.
-        long rows = attempt("list", () -> confirmations.rowsSince(Math.max(fence.highest(), tenancy.restoredAt())));
+        LongUnaryOperator rowsSince = attempt("list", confirmations::rowsSince);
         // No takeover, since a salvage's dry run asks this in quarantine too.
-        requireNotFenced(token);
-        return rows;
+        return rowsSince.applyAsLong(Math.max(requireNotFenced(token), tenancy.restoredAt()));
     }
 
     @Override

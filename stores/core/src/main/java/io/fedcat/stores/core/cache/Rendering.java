@@ -85,8 +85,12 @@ final class Rendering {
         return covers.stream().map(cover -> run(cover, plan, maxJobs)).toList();
     }
 
-    TableCache.Progress progress() {
-        return new TableCache.Progress(files, decoded, copied, List.copyOf(misfits), more);
+    int files() {
+        return files;
+    }
+
+    TableCache.Progress progress(TableCache.Left left) {
+        return new TableCache.Progress(files, decoded, copied, List.copyOf(misfits), more, left);
     }
 
     private SourceCover run(SourceCover cover, Function<SourceCover, Stream<RenderPlan.Job>> plan, int maxJobs) {

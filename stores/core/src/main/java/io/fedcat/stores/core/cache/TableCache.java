@@ -58,7 +58,17 @@ public final class TableCache {
      * @param misfits rows that do not fit the schema. They stay out of the cache, so queries meet them in their store.
      * @param more whether work was left for the next round
      */
-    public record Progress(int files, long decoded, long copied, List<MisfitException> misfits, boolean more) {}
+    public record Progress(int files, long decoded, long copied, List<MisfitException> misfits, boolean more, Left left) {}
+
+    /** How a round has left the cache of its cut. */
+    public record Left(long uncached, boolean hasFiles, boolean hasPatches) {
+        static Left of(List<SourceCover> covers) {
+            return new Left(
+                    uncachedIn(covers),
+                    covers.stream().anyMatch(cover -> !cover.uses().isEmpty()),
+                    covers.stream().anyMatch(cover -> !cover.patches().all().isEmpty()));
+        }
+    }
 
     private final Stores stores;
     private final WholeFiles wholeFiles;
@@ -194,7 +204,12 @@ public final class TableCache {
     }
 
     /** @param level the catalog's, which is asked for only if a log is busy, or there is something to write */
-    public synchronized Progress render(Table table, Supplier<FormatLevel> level) {
+    public Progress render(Table table, Supplier<FormatLevel> level) {
+        return render(table, level, 1);
+    }
+
+    /** @param leastPositions while fewer are uncached, it only mends the files that there are */
+    public synchronized Progress render(Table table, Supplier<FormatLevel> level, long leastPositions) {
         KnownChunks chunks = known(table);
         chunks.expire();
         chunks.reload();
@@ -213,9 +228,15 @@ public final class TableCache {
                 chunks,
                 Rendering.Purpose.RENDERER,
                 () -> level.get().has(FormatLevel.LEVEL_13));
-        List<SourceCover> covers =
-                rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
-        if (!busy.isEmpty() && rendering.progress().files() > 0) {
+        List<SourceCover> covers = choose(table, chunks.all());
+        boolean fills = uncachedIn(covers) >= leastPositions;
+        covers = rendering.run(
+                covers,
+                cover -> fills
+                        ? RenderPlan.toComplete(cover)
+                        : RenderPlan.toComplete(cover).filter(job -> !job.copied().isEmpty()),
+                MAX_JOBS_PER_ROUND);
+        if (!busy.isEmpty() && rendering.files() > 0) {
             // A busy log's merge may take a second, for which the row store's new files should not wait.
             publish(table, chunks, covers, level);
         }
@@ -225,9 +246,18 @@ public final class TableCache {
                         ? SegmentMerges.of(table, cover)
                         : RenderPlan.toMerge(cover.without(found.revisions().youngFiles())),
                 Integer.MAX_VALUE);
-        publish(table, chunks, tendPatches(rendering, covers, source -> true), level);
+        covers = tendPatches(rendering, covers, source -> true);
+        publish(table, chunks, covers, level);
         signedFiles.register(table, chunks.all().size(), () -> level.get().has(FormatLevel.LEVEL_13));
-        return rendering.progress();
+        return rendering.progress(Left.of(covers));
+    }
+
+    private static long uncachedIn(List<SourceCover> covers) {
+        // In doubles, since the sum may not fit a long.
+        return (long) covers.stream()
+                .flatMap(cover -> cover.gaps().stream())
+                .mapToDouble(LaneRange::length)
+                .sum();
     }
 
     /** Does what the {@link PatchPlan} asks for, in the sources of some names. */

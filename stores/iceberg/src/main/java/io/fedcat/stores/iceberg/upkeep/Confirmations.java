@@ -6,6 +6,7 @@ import io.fedcat.stores.iceberg.io.EmptyFile;
 import io.fedcat.stores.iceberg.io.Layout;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.StreamSupport;
@@ -22,9 +23,10 @@ public record Confirmations(SupportsPrefixOperations io, Layout layout) {
 
     private record Note(long token, long rows) {}
 
-    /** @param fence the token of the last restore, below which no note counts */
-    public long rowsSince(long fence) {
-        return highest(list(), fence).rows();
+    /** Lists the notes, and gives their rows by the token of the last restore, below which no note counts. */
+    public LongUnaryOperator rowsSince() {
+        List<Note> notes = list();
+        return fence -> highest(notes, fence).rows();
     }
 
     /** @param salvagedAt a note from before this token may be overtaken by a frozen worker's, so it cannot stand in for the new one */
