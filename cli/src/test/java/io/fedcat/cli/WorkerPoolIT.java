@@ -38,7 +38,8 @@ class WorkerPoolIT extends OnOneNode {
     void itFollowsTheDefinitionsOfTheTablesThatMatch() throws IOException {
         Path inbox = dir.resolve("inbox");
         // So that even ten rows are worth caching.
-        try (FedcatProcess pool = new FedcatProcess(cluster, "workers port.* --inbox " + inbox, "-Dfedcat.segments=always")) {
+        try (FedcatProcess pool =
+                new FedcatProcess(cluster, "workers port.* --inbox " + inbox, "-Dfedcat.segments=always")) {
             for (String table : List.of("port.calls", "other.calls")) {
                 create(
                                 table,

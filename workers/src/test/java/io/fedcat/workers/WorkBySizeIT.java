@@ -19,8 +19,10 @@ import org.junit.jupiter.api.Test;
 
 /** A pool's movers and renderers sleep until their work is due, and no longer. */
 class WorkBySizeIT extends OnOneTable {
-    private static final Route HOURLY =
-            route(LOG, FILES).leaving(Duration.ofMinutes(1)).every(Duration.ofHours(1)).lanesPerHandOff(64);
+    private static final Route HOURLY = route(LOG, FILES)
+            .leaving(Duration.ofMinutes(1))
+            .every(Duration.ofHours(1))
+            .lanesPerHandOff(64);
 
     @Test
     void aMoverWakesForAFirstRowAndThenWhenThatIsDue() {
@@ -91,7 +93,11 @@ class WorkBySizeIT extends OnOneTable {
 
         assertThat(cached.isEndedBy(shipments.table())).isTrue();
         render();
-        assertThat(shipments.stores().cache(shipments.table()).available(shipments.table()).gaps())
+        assertThat(shipments
+                        .stores()
+                        .cache(shipments.table())
+                        .available(shipments.table())
+                        .gaps())
                 .isEmpty();
         shipments.assertExact();
     }

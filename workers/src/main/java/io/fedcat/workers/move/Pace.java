@@ -3,11 +3,11 @@ package io.fedcat.workers.move;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
-import java.util.SplittableRandom;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +50,8 @@ public final class Pace {
         return new Pace(
                 route,
                 table.source(route.to()).isUnwritten()
-                        ? Duration.ofMillis(new SplittableRandom(table.id()).nextLong(route.every().toMillis()))
+                        ? Duration.ofMillis(new SplittableRandom(table.id())
+                                .nextLong(route.every().toMillis()))
                         : route.every());
     }
 

@@ -103,7 +103,8 @@ final class Schedule {
         int quiet = 0;
         // The first try is the longest, since most wakes are for a first row.
         for (int due = STEPS + 1, steps = STEPS; due - quiet > 1; steps = (quiet + due) / 2) {
-            if (before(table, block.stream(), dueBefore.plus(step.multipliedBy(steps))).isEmpty()) {
+            if (before(table, block.stream(), dueBefore.plus(step.multipliedBy(steps)))
+                    .isEmpty()) {
                 quiet = steps;
             } else {
                 due = steps;
@@ -126,7 +127,8 @@ final class Schedule {
 
     private static long shown(Source source, IntStream lanes) {
         // In doubles, since the sum may not fit a long.
-        return (long) lanes.mapToDouble(lane -> LaneRange.shownBy(source, lane).length()).sum();
+        return (long) lanes.mapToDouble(lane -> LaneRange.shownBy(source, lane).length())
+                .sum();
     }
 
     private Duration intervalOf(Table table, LaneSet block) {
@@ -140,7 +142,8 @@ final class Schedule {
 
     private Duration early(Duration interval) {
         return isSlow(route)
-                ? Collections.max(List.of(Duration.ZERO, interval.minus(route.every().dividedBy(STEPS))))
+                ? Collections.max(
+                        List.of(Duration.ZERO, interval.minus(route.every().dividedBy(STEPS))))
                 : interval;
     }
 

@@ -1,6 +1,5 @@
 package io.fedcat.workers.pool;
 
-import io.fedcat.workers.fold.FoldPace;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -11,6 +10,7 @@ import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Inbox;
+import io.fedcat.workers.fold.FoldPace;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.follow.LakeFollower;
 import io.fedcat.workers.inspect.Inspector;
@@ -95,8 +95,7 @@ record JobPlan(
         }
         if (TableCache.homeOf(table).isPresent()
                 && table.sources().stream().anyMatch(source -> source.kind() != SourceKind.FILES)) {
-            plans.add(new JobPlan(
-                    "renderer", JobKind.RENDER, locations, Renderer::bySize, Renderer::firstSleep));
+            plans.add(new JobPlan("renderer", JobKind.RENDER, locations, Renderer::bySize, Renderer::firstSleep));
         }
         plans.add(new JobPlan(
                 "inspector",
@@ -146,12 +145,14 @@ record JobPlan(
     }
 
     /** A mover for each block of lanes, up to one for each core, so that a large table can use the whole process. */
-    private static List<JobPlan> movers(Table table, Source source, MovePolicy move, List<String> locations, int cores) {
+    private static List<JobPlan> movers(
+            Table table, Source source, MovePolicy move, List<String> locations, int cores) {
         int lanes = source.lanes().count();
         int lanesPerHandOff = Math.max(MIN_LANES_PER_HAND_OFF, (lanes - 1) / MAX_BLOCKS + 1);
         int count = Math.min(cores, (lanes - 1) / lanesPerHandOff + 1);
         // A hand-off begins a tenth of the interval early, or a minute, so that it has ended when the interval is over.
-        Duration interval = move.every().duration().minusMillis(Math.min(move.every().ms() / 10, 60_000));
+        Duration interval =
+                move.every().duration().minusMillis(Math.min(move.every().ms() / 10, 60_000));
         Route route = new Route(source.name(), move.to(), move.leave().duration(), interval, lanesPerHandOff);
         Pace pace = Pace.of(table, route);
         return IntStream.rangeClosed(1, count)
@@ -160,7 +161,7 @@ record JobPlan(
                         JobKind.MOVE,
                         List.of(route, locations),
                         context -> Mover.paced(context, route, pace),
- cut -> Optional.of(Mover.firstSleep(cut, route))))
+                        cut -> Optional.of(Mover.firstSleep(cut, route))))
                 .toList();
     }
 }

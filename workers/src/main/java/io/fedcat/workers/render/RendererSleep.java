@@ -49,7 +49,9 @@ final class RendererSleep {
     }
 
     private static Duration withACache(Table table) {
-        boolean isLocal = TableCache.homeOf(table).filter(home -> new Location(home.location()).isLocal()).isPresent();
+        boolean isLocal = TableCache.homeOf(table)
+                .filter(home -> new Location(home.location()).isLocal())
+                .isPresent();
         return isLocal || ends(table) - starts(table) >= WATCHED_ROWS ? WITH_A_WATCHED_CACHE : WITH_A_CACHE;
     }
 
@@ -74,7 +76,9 @@ final class RendererSleep {
 
     /** A log's changes with each publish. */
     private static long revisions(Table table) {
-        return sum(table, source -> source.kind() == SourceKind.ROWS ? source.lanes().revision() : LaneVector.EMPTY);
+        return sum(
+                table,
+                source -> source.kind() == SourceKind.ROWS ? source.lanes().revision() : LaneVector.EMPTY);
     }
 
     private static long sum(Table table, Function<Source, LaneVector> bound) {

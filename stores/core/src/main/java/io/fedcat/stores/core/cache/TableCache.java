@@ -58,7 +58,8 @@ public final class TableCache {
      * @param misfits rows that do not fit the schema. They stay out of the cache, so queries meet them in their store.
      * @param more whether work was left for the next round
      */
-    public record Progress(int files, long decoded, long copied, List<MisfitException> misfits, boolean more, Left left) {}
+    public record Progress(
+            int files, long decoded, long copied, List<MisfitException> misfits, boolean more, Left left) {}
 
     /** How a round has left the cache of its cut. */
     public record Left(long uncached, boolean hasFiles, boolean hasPatches) {
@@ -234,7 +235,8 @@ public final class TableCache {
                 covers,
                 cover -> fills
                         ? RenderPlan.toComplete(cover)
-                        : RenderPlan.toComplete(cover).filter(job -> !job.copied().isEmpty()),
+                        : RenderPlan.toComplete(cover)
+                                .filter(job -> !job.copied().isEmpty()),
                 MAX_JOBS_PER_ROUND);
         if (!busy.isEmpty() && rendering.files() > 0) {
             // A busy log's merge may take a second, for which the row store's new files should not wait.
