@@ -1,5 +1,6 @@
 package io.fedcat.workers.follow;
 
+import io.fedcat.workers.Sleep;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.AttachSource;
@@ -101,6 +102,12 @@ public final class LakeFollower extends Worker {
             return false;
         }
         return !replace(table, later.get());
+    }
+
+    /** An owner's catalog tells nobody of its commits, so only time makes it due. */
+    @Override
+    public Optional<Sleep> sleep() {
+        return Optional.of(Sleep.upTo(pause()));
     }
 
     private Optional<ExistingTable> inspectLater(FileStore files, Snapshot attached, String metadata) {

@@ -1,5 +1,7 @@
 package io.fedcat.engines.rest;
 
+import io.fedcat.data.error.NoPermissionException;
+import io.fedcat.data.error.OutOfReachException;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -57,7 +59,11 @@ record Reply(int status, byte[] body) {
             return error(422, "UnprocessableEntityException", String.valueOf(failure.getMessage()));
         }
         if (failure instanceof StoreException) {
-            return of(ErrorCode.INTERNAL, String.valueOf(failure.getMessage()));
+            // A retry does not help one who lacks a permission.
+            boolean mayPass = OutOfReachException.behind(failure)
+                    .filter(cause -> !(cause instanceof NoPermissionException))
+                    .isPresent();
+            return of(mayPass ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL, String.valueOf(failure.getMessage()));
         }
         LOG.log(System.Logger.Level.ERROR, "A request failed", failure);
         return of(ErrorCode.INTERNAL, failure.toString());

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest;
 
+import io.fedcat.engines.rest.export.KnownManifests;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.engines.rest.export.Dialect;
@@ -10,8 +11,6 @@ import io.fedcat.stores.Stores;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the tables of cuts into replies to {@code loadTable}. All callers share it, each after taking a cut of their own. */
 final class Snapshots implements AutoCloseable {
     private static final Duration FORGET_WHEN_IDLE_FOR = Duration.ofHours(1);
+    private static final int EXPORTS_AT_ONCE = 64;
     private static final Duration FIRST_PATIENCE = Duration.ofSeconds(90);
 
     /**
@@ -49,13 +49,8 @@ final class Snapshots implements AutoCloseable {
     private final Stores stores;
     private final CompletableFuture<Void> firstBusy = new CompletableFuture<>();
 
-    /** Each busy table has a thread, so a table whose store hangs delays no other. */
-    private final ExecutorService threads = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "iceberg-export");
-        thread.setDaemon(true);
-        return thread;
-    });
-
+    private final ExportThreads threads = new ExportThreads(EXPORTS_AT_ONCE);
+    private final KnownManifests manifests = new KnownManifests();
     private final Cache<Key, Kept> queues;
 
     Snapshots(Stores stores, long heapBytes) {
@@ -100,7 +95,7 @@ final class Snapshots implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        threads.close();
     }
 
     /** The patience doubles, so that an export which is only slow does end, and a silent store gathers few threads. */
@@ -114,7 +109,7 @@ final class Snapshots implements AutoCloseable {
     }
 
     private ExportQueue<Replies> newQueue(Dialect dialect) {
-        SnapshotExporter exporter = new SnapshotExporter(stores, dialect);
+        SnapshotExporter exporter = new SnapshotExporter(stores, dialect, manifests);
         return new ExportQueue<>(
                 new ExportQueue.Exporter<>() {
                     @Override

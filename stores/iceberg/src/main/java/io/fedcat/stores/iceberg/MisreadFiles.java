@@ -1,5 +1,12 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.parquet.MisreadValues.Plainness;
+import io.fedcat.stores.parquet.FooterCheck;
+import java.util.function.Function;
+import java.util.concurrent.Executor;
+import io.fedcat.data.util.SharedThreads;
+import io.fedcat.data.util.Slices;
+import io.fedcat.data.util.Futures;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.parquet.FileField;
@@ -23,14 +30,21 @@ import org.apache.iceberg.types.Type.TypeID;
 public final class MisreadFiles {
     public record Misread(DataFile file, String reason) {}
 
-    /** @param mayBeOutdated unless its entry and the schemas rule that out */
-    private record Entry(DataFile file, boolean mayBeOutdated) {}
+    private static final int MANIFESTS_AT_ONCE = 16;
+    private static final int FOOTERS_AT_ONCE = 256;
+    private static final Executor MANIFEST_READERS = new SharedThreads("misread-files", MANIFESTS_AT_ONCE);
+
+    /**
+     * @param mayBeMisread unless its name rules that out
+     * @param mayBeOutdated unless its entry and the schemas rule that out
+     */
+    private record Entry(DataFile file, boolean mayBeMisread, boolean mayBeOutdated) {}
 
     private final Layout layout;
     private final UnaryOperator<List<FileField>> requiredOf;
     private List<FileField> judgedFields = List.of();
 
-    /** By manifest, the files that are known to be sound. A fold lists the same files in another manifest. */
+    /** By manifest, those of its files whose footers were found sound. A fold lists the same files in another manifest. */
     private final Map<String, Set<String>> sound = new HashMap<>();
 
     /** By manifest, one of its files that is not. */
@@ -69,37 +83,71 @@ public final class MisreadFiles {
             return unsound.values().stream().findAny();
         }
         boolean wasWidened = required.stream().anyMatch(field -> hadAnotherType(field, written));
-        for (Listing listing : judged.isEmpty() ? List.<Listing>of() : listings) {
-            if (sound.containsKey(pathOf(listing))) {
-                continue;
+        List<Listing> unread = judged.isEmpty()
+                ? List.of()
+                : listings.stream()
+                        .filter(listing -> !sound.containsKey(pathOf(listing)))
+                        .toList();
+        for (List<Listing> some : Slices.of(unread, listing -> 1, MANIFESTS_AT_ONCE)) {
+            List<List<Entry>> doubtful = Futures.map(
+                    MANIFEST_READERS, some, listing -> doubtfulIn(listing, fields, required, wasWidened, own));
+            for (int i = 0; i < some.size(); i++) {
+                Optional<Misread> found = firstAmong(doubtful.get(i), io, fields, required, own);
+                if (found.isPresent()) {
+                    unsound.put(pathOf(some.get(i)), found.get());
+                    return found;
+                }
+                sound.put(
+                        pathOf(some.get(i)),
+                        doubtful.get(i).stream()
+                                .map(entry -> entry.file().location())
+                                .collect(Collectors.toSet()));
             }
-            List<Entry> entries = required.isEmpty()
-                    ? listing.bareFiles(file -> new Entry(file.copyWithoutStats(), false))
-                    : listing.files(file -> new Entry(file.copyWithoutStats(), wasWidened || !counts(file, required)));
-            Optional<Misread> found = entries.parallelStream()
-                    .filter(entry -> sound.values().stream()
-                            .noneMatch(known -> known.contains(entry.file().location())))
-                    .flatMap(entry ->
-                            reasonIn(io, entry, fields, required, own)
-                                    .map(reason -> new Misread(entry.file(), reason))
-                                    .stream())
-                    .findAny();
-            if (found.isPresent()) {
-                unsound.put(pathOf(listing), found.get());
-                return found;
-            }
-            sound.put(
-                    pathOf(listing),
-                    entries.stream().map(entry -> entry.file().location()).collect(Collectors.toSet()));
         }
         sound.keySet().retainAll(manifests);
+        return Optional.empty();
+    }
+
+    /** The files whose footers must be read. */
+    private static List<Entry> doubtfulIn(
+            Listing listing, List<FileField> fields, List<FileField> required, boolean wasWidened, boolean own) {
+        Function<DataFile, Optional<Entry>> keep = file -> {
+            boolean mayBeMisread = !fields.isEmpty() && !(own && Plainness.of(file.location()) != Plainness.NONE);
+            boolean mayBeOutdated = !required.isEmpty() && (wasWidened || !counts(file, required));
+            return mayBeMisread || mayBeOutdated
+                    ? Optional.of(new Entry(file.copyWithoutStats(), mayBeMisread, mayBeOutdated))
+                    : Optional.empty();
+        };
+        return (required.isEmpty() ? listing.bareFiles(keep) : listing.files(keep))
+                .stream().flatMap(Optional::stream).toList();
+    }
+
+    private Optional<Misread> firstAmong(
+            List<Entry> entries, FileIO io, List<FileField> fields, List<FileField> required, boolean own) {
+        List<Entry> unread = entries.stream()
+                .filter(entry -> sound.values().stream()
+                        .noneMatch(known -> known.contains(entry.file().location())))
+                .toList();
+        for (List<Entry> some : Slices.of(unread, entry -> 1, FOOTERS_AT_ONCE)) {
+            Optional<Misread> found = Futures.map(
+                            FooterCheck.READERS,
+                            some,
+                            entry -> reasonIn(io, entry, fields, required, own)
+                                    .map(reason -> new Misread(entry.file(), reason)))
+                    .stream()
+                    .flatMap(Optional::stream)
+                    .findFirst();
+            if (found.isPresent()) {
+                return found;
+            }
+        }
         return Optional.empty();
     }
 
     private Optional<String> reasonIn(
             FileIO io, Entry entry, List<FileField> fields, List<FileField> required, boolean own) {
         InputFile file = io.newInputFile(layout.resolve(entry.file().location()));
-        return (fields.isEmpty() ? Optional.<String>empty() : Misreadings.in(file, fields, own))
+        return (entry.mayBeMisread() ? Misreadings.in(file, fields, own) : Optional.<String>empty())
                 .or(() -> entry.mayBeOutdated() ? Misreadings.outdatedIn(file, required) : Optional.empty());
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.stores.parquet;
 
+import io.fedcat.data.util.SharedThreads;
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.data.error.MissingDataException;
@@ -20,6 +22,9 @@ import org.apache.parquet.format.SchemaElement;
  * such a checksum in their names. The footer of any other file can only be compared with what else is known of the file.
  */
 public final class FooterCheck {
+    /** For reading many footers, which is nearly all waiting. */
+    public static final Executor READERS = new SharedThreads("footer-reader", 64);
+
     /** Iceberg's Java writers put the file's schema here, a second time. */
     private static final String SCHEMA_KEY = "iceberg.schema";
 

@@ -47,6 +47,25 @@ public final class MisreadValues {
      */
     public record Found(String file, int field, boolean hidesRows, long unreadBytes) {}
 
+    /** What a file's name vouches for, from least to most. */
+    public enum Plainness {
+        NONE,
+        /** No float is -0.0. The writer that says so also leaves nothing in a footer of which {@link Misreadings} knows. */
+        FLOATS,
+        ALL_KINDS;
+
+        public static Plainness of(String path) {
+            int at = path.indexOf(NONE_IN_NAME + ".crc32c-", path.lastIndexOf('/') + 1);
+            String scope = "." + MisreadValues.ALL_KINDS;
+            return at < 0 ? NONE : path.startsWith(scope, at - scope.length()) ? ALL_KINDS : FLOATS;
+        }
+
+        /** Whether none of these suspects holds a misread value. */
+        public boolean rulesOut(List<FileField> suspects) {
+            return this == ALL_KINDS || (this == FLOATS && areAllFloating(suspects));
+        }
+    }
+
     private MisreadValues() {}
 
     /** Those of these columns, and of the scalars inside them, in which such a value can occur. */
@@ -63,7 +82,7 @@ public final class MisreadValues {
 
     /** Whether a file's name says that none of these suspects holds such a value. */
     public static boolean isRuledOutBy(String path, List<FileField> suspects) {
-        return path.indexOf(noneInName(suspects) + ".crc32c-", path.lastIndexOf('/') + 1) >= 0;
+        return Plainness.of(path).rulesOut(suspects);
     }
 
     static String noneInName(List<FileField> suspects) {

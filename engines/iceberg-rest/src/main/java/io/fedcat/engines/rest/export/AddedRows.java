@@ -42,7 +42,7 @@ record AddedRows(Base base, List<Misread> misread) {
                 .toList();
         // Files that were written under the present schema need no copies, for Polars either.
         ExportedSource.Export export = new ExportedSource(
-                        base.store(), new FetchedOnce(base.store().io()), false)
+                        base.store(), new FetchedOnce(base.store().io()), false, KnownManifests.NONE)
                 .export(new FileBounds(null, added), base.columns(), FileField.of(base.columns()));
         if (export.manifests().stream().mapToLong(ExportedManifest::rows).sum() != rows) {
             throw new StoreException(

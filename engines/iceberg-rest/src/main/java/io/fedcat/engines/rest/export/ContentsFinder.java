@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.location.Location;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -49,6 +50,8 @@ final class ContentsFinder {
     private static final Duration SLOW = Duration.ofSeconds(1);
 
     private final Stores stores;
+    private final KnownManifests shared;
+    private final QuietTail quietTail = new QuietTail();
     private final boolean forPython;
     private final long mostCopiedBytes;
     private final LiveMisreads live = new LiveMisreads();
@@ -61,7 +64,8 @@ final class ContentsFinder {
     /** A manifest is read whole to check it, and every table with attached history has such copies. */
     private final Copies manifestCopies = new Copies(1, Duration.ofSeconds(1));
 
-    ContentsFinder(Stores stores, boolean forPython, long mostCopiedBytes) {
+    ContentsFinder(Stores stores, boolean forPython, long mostCopiedBytes, KnownManifests shared) {
+        this.shared = shared;
         this.mostCopiedBytes = mostCopiedBytes;
         this.stores = stores;
         this.forPython = forPython;
@@ -69,16 +73,18 @@ final class ContentsFinder {
 
     /**
      * @param written see {@link TableCache#completeButForMisfits}
+     * @param isBusy otherwise an object store is asked as little as may be, since its requests are all that the table costs
      * @throws NotExportableException if no Iceberg snapshot can show the table's rows correctly
      * @throws StoreException if a store cannot be read or written
      */
-    synchronized SnapshotContents find(Table table, List<Cover.Piece> written) {
+    synchronized SnapshotContents find(Table table, List<Cover.Piece> written, boolean isBusy) {
         long began = System.nanoTime();
         Source home = TableCache.homeOf(table)
                 .orElseThrow(() -> new NotExportableException(
                         "expected %s to have a file store of its own, beside which to write its snapshots; found none. Attach a source of kind files"
                                 .formatted(table.name())));
         IcebergStore store = open(table, home);
+        boolean isFrugal = !isBusy && !new Location(home.location()).isLocal();
         Projection columns = Projection.all(table, home);
         // The fields that keep each row's origin follow the columns, and are no part of the table.
         Schema schema = new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
@@ -87,7 +93,7 @@ final class ContentsFinder {
         List<ServedManifest> served = new ArrayList<>();
         List<Misread> misread = new ArrayList<>();
         boolean listsOldFiles = false;
-        for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns))) {
+        for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns), isFrugal)) {
             manifests.addAll(stored.manifests());
             served.addAll(stored.served());
             misread.addAll(stored.misread());
@@ -96,13 +102,14 @@ final class ContentsFinder {
         Map<String, String> copies = new HashMap<>();
         manifests.addAll(copiesOf(served, store, table.schema().id(), copies));
         Duration forFileStores = Duration.ofNanos(System.nanoTime() - began);
-        Cover cover = stores.cache(table).completeButForMisfits(table, written);
+        QuietTail.Written tail = isFrugal ? quietTail.of(stores, table, store).orElse(null) : null;
+        Cover cover = tail == null ? stores.cache(table).completeButForMisfits(table, written) : tail.cover();
         Cover fitting = new Cover(cover.pieces(), List.of());
         List<MisfitFile> misfits = writeMisfits(table, cover, home);
         List<CachedFile> cached = Stream.concat(
                         fitting.files().stream(), misfits.stream().map(MisfitFile::file))
                 .toList();
-        misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
+        misread.addAll(cachedValues.inEach(tail == null ? store.io() : tail.files(), cached, FileField.of(columns)));
         List<FileField> fields = FileField.of(columns).subList(0, columns.size());
         OutdatedCache.Served old = forPython
                 ? outdated.serve(fitting.files(), table.schema().id(), store, fields, mostCopiedBytesOf(table))
@@ -120,7 +127,8 @@ final class ContentsFinder {
                 copies,
                 present,
                 misfits,
-                listsOldFiles || old.listsOldFiles());
+                listsOldFiles || old.listsOldFiles(),
+                tail);
         if (base.age().compareTo(SLOW) > 0) {
             LOG.log(
                     System.Logger.Level.INFO,
@@ -132,7 +140,7 @@ final class ContentsFinder {
                                     forFileStores.toMillis(),
                                     cached.size()));
         }
-        Masks masks = Masks.of(stores, table, base, fitting);
+        Masks masks = Masks.of(stores, table, base, tail == null ? fitting : new Cover(List.of(), List.of()));
         Map<String, RoaringBitmap> dead = masks.all();
         present.forEach(
                 (path, copy) -> Optional.ofNullable(dead.get(path)).ifPresent(mask -> dead.put(copy.path(), mask)));
@@ -206,7 +214,7 @@ final class ContentsFinder {
                 .toList();
     }
 
-    private List<ExportedSource.Export> exportFileStores(Table table, List<FileField> exported) {
+    private List<ExportedSource.Export> exportFileStores(Table table, List<FileField> exported, boolean isFrugal) {
         List<Source> fileStores = table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.FILES)
                 .toList();
@@ -215,8 +223,13 @@ final class ContentsFinder {
                         fileStores.stream().map(source -> open(table, source)).toList());
         return fileStores.stream()
                 .map(source -> sources.computeIfAbsent(
-                                open(table, source), store -> new ExportedSource(store, forPython))
-                        .export(source.files(), Projection.all(table, source), exported, mostCopiedBytesOf(table)))
+                                open(table, source), store -> new ExportedSource(store, store.io(), forPython, shared))
+                        .export(
+                                source.files(),
+                                Projection.all(table, source),
+                                exported,
+                                mostCopiedBytesOf(table),
+                                isFrugal))
                 .toList();
     }
 

@@ -57,6 +57,17 @@ final class DeleteFiles {
             long snapshotId,
             Function<String, OutputFile> newFile)
             throws IOException {
+        update(masks, wantsVectors, newFile);
+        if (manifest == null) {
+            List<DeleteFile> files =
+                    written.values().stream().map(Written::file).distinct().toList();
+            manifest = writeManifest(newFile.apply(".deletes.avro"), snapshotId, files, asVectors);
+        }
+        return manifest;
+    }
+
+    private void update(Map<String, RoaringBitmap> masks, boolean wantsVectors, Function<String, OutputFile> newFile)
+            throws IOException {
         Set<DeleteFile> outdated = Collections.newSetFromMap(new IdentityHashMap<>());
         written.forEach((path, known) -> {
             if (wantsVectors != asVectors || !known.mask().equals(masks.get(path))) {
@@ -79,22 +90,17 @@ final class DeleteFiles {
             changed.forEach(
                     (path, mask) -> written.put(path, new Written(mask, Objects.requireNonNull(files.get(path)))));
         }
-        if (manifest == null) {
-            manifest = writeManifest(newFile.apply(".deletes.avro"), snapshotId);
-        }
-        return manifest;
     }
 
-    private ExportedManifest writeManifest(OutputFile file, long snapshotId) throws IOException {
-        int format = asVectors && !written.isEmpty() ? DeletionVectors.FORMAT_VERSION : NextSnapshot.FORMAT_VERSION;
+    static ExportedManifest writeManifest(OutputFile file, long snapshotId, List<DeleteFile> files, boolean areVectors)
+            throws IOException {
+        int format = areVectors && !files.isEmpty() ? DeletionVectors.FORMAT_VERSION : NextSnapshot.FORMAT_VERSION;
         ManifestWriter<DeleteFile> writer = ManifestFiles.writeDeleteManifest(
                 format,
                 PartitionSpec.unpartitioned(),
                 file,
                 snapshotId,
                 Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
-        List<DeleteFile> files =
-                written.values().stream().map(Written::file).distinct().toList();
         try (writer) {
             files.forEach(writer::add);
         }

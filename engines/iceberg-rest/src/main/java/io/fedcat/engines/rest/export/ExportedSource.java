@@ -1,5 +1,11 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.MisreadValues;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+import java.util.concurrent.Executor;
+import io.fedcat.data.util.SharedThreads;
+import io.fedcat.data.util.Futures;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.schema.ColumnType.Kind;
@@ -38,9 +44,6 @@ import org.jspecify.annotations.Nullable;
  * once, to check it, and is remembered for as long as the source's bounds have it. One thread at a time may call it.
  */
 final class ExportedSource {
-    /** @param written the schema in the manifest's header */
-    private record Checked(Listing listing, ExportedManifest entry, Schema written) {}
-
     /**
      * @param manifests those that are listed as they are
      * @param served what is listed in place of the others
@@ -53,7 +56,7 @@ final class ExportedSource {
             List<MisreadValueFinder.Misread> misread,
             boolean listsOldFiles) {}
 
-    private record Size(long rows, long bytes) {}
+    private static final Executor MANIFEST_READERS = new SharedThreads("manifest-reader", 16);
 
     /** For the bytes that may be copied, a smaller file counts as this large. */
     private static final long LEAST_FILE_BYTES = 128 << 10;
@@ -61,8 +64,9 @@ final class ExportedSource {
     private final IcebergStore store;
     private final FileIO io;
     private final Layout layout;
+    private final KnownManifests shared;
     private final boolean forPython;
-    private final Map<String, Checked> checked = new ConcurrentHashMap<>();
+    private final Map<String, CheckedManifest> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
     private final Map<String, Optional<ServedManifest>> served = new HashMap<>();
     private final AttachedFiles attachedFiles;
@@ -78,10 +82,11 @@ final class ExportedSource {
 
     /** @param forPython see {@link Dialect#isPython} */
     ExportedSource(IcebergStore store, boolean forPython) {
-        this(store, store.io(), forPython);
+        this(store, store.io(), forPython, KnownManifests.NONE);
     }
 
-    ExportedSource(IcebergStore store, FileIO io, boolean forPython) {
+    ExportedSource(IcebergStore store, FileIO io, boolean forPython, KnownManifests shared) {
+        this.shared = shared;
         this.forPython = forPython;
         this.store = store;
         this.io = io;
@@ -94,34 +99,28 @@ final class ExportedSource {
 
     /** As the other {@code export}, for a store that is too large to be copied. */
     Export export(FileBounds bounds, Projection columns, List<FileField> exported) {
-        return export(bounds, columns, exported, 0);
+        return export(bounds, columns, exported, 0, false);
     }
 
     /**
      * @param columns all of the table's columns, in this source
      * @param exported the fields that the exported schema has for those columns
      * @param mostCopiedBytes up to which the store {@linkplain Serving#isSmall is small}
+     * @param isFrugal see {@link FooterScrubber#check}
      * @throws NotExportableException if a reader that goes by the exported schema would see other values than fedcat does
      */
-    Export export(FileBounds bounds, Projection columns, List<FileField> exported, long mostCopiedBytes) {
+    Export export(
+            FileBounds bounds, Projection columns, List<FileField> exported, long mostCopiedBytes, boolean isFrugal) {
         loadSnapshot(bounds.snapshot());
-        List<Checked> manifests = new ArrayList<>(snapshotListings.parallelStream()
-                .map(listing -> check(listing.manifest().path(), () -> listing))
-                .toList());
-        manifests.addAll(bounds.manifests().parallelStream()
-                .map(manifest -> {
-                    String path = layout.resolveManifest(manifest.path());
-                    return check(path, () -> Listing.loose(io, path, manifest.rows()));
-                })
-                .toList());
-        Set<String> paths = manifests.stream().map(ExportedSource::pathOf).collect(Collectors.toSet());
+        List<CheckedManifest> manifests = checkAll(bounds);
+        Set<String> paths = manifests.stream().map(CheckedManifest::path).collect(Collectors.toSet());
         checked.keySet().retainAll(paths);
         fieldsByManifest.keySet().retainAll(paths);
         served.keySet().retainAll(paths);
 
         manifests.removeIf(manifest -> manifest.entry().files() == 0);
         List<Schema> written = Stream.concat(
-                        snapshotSchemas.stream(), manifests.stream().map(Checked::written))
+                        snapshotSchemas.stream(), manifests.stream().map(CheckedManifest::written))
                 .toList();
         List<FileField> own = FileField.of(columns);
         Map<Integer, Integer> newIds = new HashMap<>();
@@ -169,17 +168,22 @@ final class ExportedSource {
             served.clear();
         }
         try {
-            return export(columns.source(), all, manifests, written);
+            return export(columns.source(), all, manifests, written, isFrugal);
         } catch (MisfitFileException e) {
             throw new NotExportableException(String.valueOf(e.getMessage()));
         }
     }
 
-    private Export export(String source, List<FileField> columns, List<Checked> manifests, List<Schema> written) {
+    private Export export(
+            String source,
+            List<FileField> columns,
+            List<CheckedManifest> manifests,
+            List<Schema> written,
+            boolean isFrugal) {
         List<FileField> fields = serving.fields();
         AttachedFileIO attached = isAttached() ? attachedFiles.ioFor(Objects.requireNonNull(snapshot), fields) : null;
         FileIO files = attached == null ? io : attached;
-        footers.check(manifests.stream().map(Checked::listing).toList(), attached);
+        footers.check(manifests.stream().map(CheckedManifest::listing).toList(), attached, isFrugal);
         if (attached == null || !serving.isSmall()) {
             requireNoneMisread(source, files, columns, manifests, written);
         }
@@ -187,8 +191,8 @@ final class ExportedSource {
 
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ServedManifest> replaced = new ArrayList<>();
-        for (Checked manifest : manifests) {
-            served.computeIfAbsent(pathOf(manifest), unknown -> inPlaceOf(manifest, attached))
+        for (CheckedManifest manifest : manifests) {
+            served.computeIfAbsent(manifest.path(), unknown -> inPlaceOf(manifest, attached))
                     .ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
         }
         boolean listsOldFiles = forPython
@@ -199,7 +203,10 @@ final class ExportedSource {
     }
 
     private boolean hasOldFiles(
-            List<FileField> columns, List<Checked> manifests, List<ServedManifest> replaced, List<Schema> written) {
+            List<FileField> columns,
+            List<CheckedManifest> manifests,
+            List<ServedManifest> replaced,
+            List<Schema> written) {
         if (isAttached()) {
             List<FileField> absent = columns.stream()
                     .filter(column -> !serving.fields().contains(column))
@@ -207,12 +214,13 @@ final class ExportedSource {
             return !FileField.filterableIn(absent).isEmpty()
                     || replaced.stream().anyMatch(ServedManifest::listsOldFiles);
         }
-        return outdated.first(io, manifests.stream().map(Checked::listing).toList(), columns, written, true)
+        return outdated.first(
+                        io, manifests.stream().map(CheckedManifest::listing).toList(), columns, written, true)
                 .isPresent();
     }
 
     /** Empty for a manifest that may be listed as it is. */
-    private Optional<ServedManifest> inPlaceOf(Checked manifest, @Nullable AttachedFileIO attached) {
+    private Optional<ServedManifest> inPlaceOf(CheckedManifest manifest, @Nullable AttachedFileIO attached) {
         Listing listing = manifest.listing();
         ExportedManifest entry = manifest.entry();
         return attached == null
@@ -231,7 +239,7 @@ final class ExportedSource {
      * A column that was added beside attached history has an id that no owner uses, so nobody could have made the two agree. Other
      * columns' ids can be chosen when the table is created, which spares a copy of all the history.
      */
-    private boolean wasAddedByBoth(FileField own, FileField exported, List<Checked> manifests) {
+    private boolean wasAddedByBoth(FileField own, FileField exported, List<CheckedManifest> manifests) {
         return isAttached()
                 && own.id() <= Source.LAST_OWNER_FIELD
                 && exported.id() > Source.LAST_OWNER_FIELD
@@ -244,10 +252,13 @@ final class ExportedSource {
 
     /** Returns the values that hide no rows. Those that could in one of fedcat's own files have been refused by their footer. */
     private List<MisreadValueFinder.Misread> requireNoneHidden(
-            String source, FileIO opener, List<FileField> fields, List<Checked> manifests) {
+            String source, FileIO opener, List<FileField> fields, List<CheckedManifest> manifests) {
         Map<String, Supplier<List<String>>> files = new HashMap<>();
-        manifests.forEach(manifest -> files.put(
-                pathOf(manifest), () -> manifest.listing().bareFiles(file -> layout.resolve(file.location()))));
+        List<FileField> suspects = MisreadValues.suspectsAmong(fields);
+        manifests.stream()
+                .filter(manifest -> !manifest.names().rulesOut(suspects))
+                .forEach(manifest -> files.put(
+                        manifest.path(), () -> manifest.listing().bareFiles(file -> layout.resolve(file.location()))));
         List<MisreadValueFinder.Misread> found = values.in(opener, files, fields);
         for (MisreadValueFinder.Misread each : found) {
             if (each.found().hidesRows() && isAttached() && !serving.isSmall()) {
@@ -260,20 +271,27 @@ final class ExportedSource {
     }
 
     private void requireNoneMisread(
-            String source, FileIO opener, List<FileField> fields, List<Checked> manifests, List<Schema> written) {
+            String source,
+            FileIO opener,
+            List<FileField> fields,
+            List<CheckedManifest> manifests,
+            List<Schema> written) {
         boolean attached = isAttached();
-        misread.first(opener, manifests.stream().map(Checked::listing).toList(), fields, written, !attached)
-                .ifPresent(found -> {
-                    throw new NotExportableException(
-                            "expected files in '%s' that stock engines filter rightly; found %s, in which %s. %s"
-                                    .formatted(
-                                            source,
-                                            found.file().location(),
-                                            found.reason(),
-                                            attached
-                                                    ? "Read this table with fedcat's plugins"
-                                                    : "An earlier release wrote it. Run 'fedcat folder TABLE --rewrite --once'"));
-                });
+        List<Listing> doubtful = manifests.stream()
+                .filter(manifest -> attached || manifest.names() == MisreadValues.Plainness.NONE)
+                .map(CheckedManifest::listing)
+                .toList();
+        misread.first(opener, doubtful, fields, written, !attached).ifPresent(found -> {
+            throw new NotExportableException(
+                    "expected files in '%s' that stock engines filter rightly; found %s, in which %s. %s"
+                            .formatted(
+                                    source,
+                                    found.file().location(),
+                                    found.reason(),
+                                    attached
+                                            ? "Read this table with fedcat's plugins"
+                                            : "An earlier release wrote it. Run 'fedcat folder TABLE --rewrite --once'"));
+        });
     }
 
     private void loadSnapshot(@Nullable Snapshot wanted) {
@@ -303,19 +321,25 @@ final class ExportedSource {
         return some == null ? Map.of() : attachedFiles.ioFor(some, List.of()).ids();
     }
 
-    /** Reading a manifest compares it with its count of rows. An engine would take a truncated manifest for a short one. */
-    private Checked check(String path, Supplier<Listing> find) {
-        Checked known = checked.get(path);
-        if (known == null) {
-            Listing listing = find.get();
-            List<Size> sizes = listing.bareFiles(file -> new Size(file.recordCount(), file.fileSizeInBytes()));
-            long rows = sizes.stream().mapToLong(Size::rows).sum();
-            long bytes = sizes.stream().mapToLong(Size::bytes).sum();
-            known = new Checked(
-                    listing, new ExportedManifest(listing.manifest(), sizes.size(), rows, bytes), listing.schema());
-            checked.put(path, known);
-        }
-        return known;
+    /** Those that are new are read side by side. */
+    private List<CheckedManifest> checkAll(FileBounds bounds) {
+        Map<String, Function<FileIO, Listing>> all = new LinkedHashMap<>();
+        snapshotListings.forEach(listing -> all.put(
+                listing.manifest().path(), through -> new Listing(through, listing.manifest(), listing.specs())));
+        bounds.manifests().forEach(manifest -> {
+            String path = layout.resolveManifest(manifest.path());
+            all.put(path, through -> Listing.loose(through, path, manifest.rows()));
+        });
+        Futures.map(
+                MANIFEST_READERS,
+                all.keySet().stream().filter(path -> !checked.containsKey(path)).toList(),
+                path -> checked.put(
+                        path,
+                        shared.get(
+                                store, path, () -> CheckedManifest.read(io, Objects.requireNonNull(all.get(path))))));
+        return all.keySet().stream()
+                .map(path -> Objects.requireNonNull(checked.get(path)))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** A remap can give a column a field of another type, whose bounds would make an engine skip the wrong files. */
@@ -334,7 +358,7 @@ final class ExportedSource {
      * A snapshot has one field id for a column, whichever source a file is from. Another id is harmless only if no file has
      * either field, as when the column was added after a table was attached.
      */
-    private boolean isNullEitherWay(FileField own, FileField exported, List<Checked> manifests) {
+    private boolean isNullEitherWay(FileField own, FileField exported, List<CheckedManifest> manifests) {
         // The header settles most refusals. It cannot clear a manifest, since files keep dropped fields.
         return manifests.stream()
                 .noneMatch(manifest -> manifest.written().findField(own.id()) != null
@@ -352,16 +376,12 @@ final class ExportedSource {
     }
 
     /** The ids of the fields that any of the manifest's files has, from their footers. */
-    private Set<Integer> fieldsOf(Checked manifest) {
-        return fieldsByManifest.computeIfAbsent(pathOf(manifest), path -> {
+    private Set<Integer> fieldsOf(CheckedManifest manifest) {
+        return fieldsByManifest.computeIfAbsent(manifest.path(), path -> {
             AttachedFileIO opener = new AttachedFileIO(io, idsIn(snapshot), List.of());
             return manifest.listing().bareFiles(file -> layout.resolve(file.location())).parallelStream()
                     .flatMap(file -> opener.newInputFile(file).footer().fieldIds().stream())
                     .collect(Collectors.toSet());
         });
-    }
-
-    private static String pathOf(Checked manifest) {
-        return manifest.listing().manifest().path();
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.data.util.Futures;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FooterScrubber {
     private static final int FOOTERS_PER_SECOND = 32;
+    private static final double FRUGAL_FOOTERS_PER_SECOND = 1.0 / 30;
 
     /** @param fingerprint of the footer when it was first seen; null for one of fedcat's own files, whose name has its checksum */
-    private record Watched(String location, @Nullable Integer fingerprint) {}
+    private record Watched(
+            String location, long bytes, @Nullable Integer fingerprint) {}
 
     /** The files of one manifest, and how many of them have had their turn. */
     private static final class Turn {
@@ -53,9 +56,10 @@ final class FooterScrubber {
 
     /**
      * @param attached opens the files if they are somebody else's. Each new one is then compared with its manifest at once.
+     * @param isFrugal for a table whose every request is paid for, and which is loaded now and then. It is checked as fully after a long pause.
      * @throws MissingDataException from when a damaged footer is found, until the file is restored or no longer listed
      */
-    void check(List<Listing> listings, @Nullable AttachedFileIO attached) {
+    void check(List<Listing> listings, @Nullable AttachedFileIO attached, boolean isFrugal) {
         turns.keySet().retainAll(listings.stream().map(FooterScrubber::pathOf).collect(Collectors.toSet()));
         for (Listing listing : listings) {
             turns.computeIfAbsent(
@@ -63,7 +67,8 @@ final class FooterScrubber {
                     path -> new Turn(listing, attached == null ? null : attachedIn(listing, attached)));
         }
         long now = System.nanoTime();
-        allowance = Math.min(FOOTERS_PER_SECOND, allowance + (double) (now - allowedAt) * FOOTERS_PER_SECOND / 1e9);
+        double rate = isFrugal ? FRUGAL_FOOTERS_PER_SECOND : FOOTERS_PER_SECOND;
+        allowance = Math.min(FOOTERS_PER_SECOND, allowance + (double) (now - allowedAt) * rate / 1e9);
         allowedAt = now;
         for (Turn turn : List.copyOf(turns.values())) {
             if (allowance >= 1) {
@@ -77,7 +82,7 @@ final class FooterScrubber {
         turn.files = files;
         List<Watched> due = files.subList(turn.checked, Math.min(files.size(), turn.checked + (int) allowance));
         // If one fails, neither the turn nor the allowance changes, so the next call checks it again.
-        due.parallelStream().forEach(this::check);
+        Futures.map(FooterCheck.READERS, due, this::check);
         allowance -= due.size();
         turn.checked += due.size();
         if (turn.checked == files.size()) {
@@ -88,16 +93,17 @@ final class FooterScrubber {
         }
     }
 
-    private void check(Watched file) {
+    private Watched check(Watched file) {
         if (file.fingerprint() == null) {
-            FooterCheck.requireSound(io.newInputFile(file.location()));
+            FooterCheck.requireSound(io.newInputFile(file.location(), file.bytes()));
         } else if (file.fingerprint() != FooterCheck.fingerprint(io.newInputFile(file.location()))) {
             throw FooterCheck.damaged(file.location());
         }
+        return file;
     }
 
     private List<Watched> ownIn(Listing listing) {
-        return listing.bareFiles(file -> new Watched(layout.resolve(file.location()), null));
+        return listing.bareFiles(file -> new Watched(layout.resolve(file.location()), file.fileSizeInBytes(), null));
     }
 
     private List<Watched> attachedIn(Listing listing, AttachedFileIO attached) {
@@ -106,7 +112,7 @@ final class FooterScrubber {
                     String location = layout.resolve(file.location());
                     int fingerprint = FooterCheck.fingerprint(io.newInputFile(location));
                     FooterCheck.compare(attached.newInputFile(location), file, attached.fields());
-                    return new Watched(location, fingerprint);
+                    return new Watched(location, file.fileSizeInBytes(), fingerprint);
                 })
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.Set;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.Source;
@@ -56,7 +57,15 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
 
     /** The masks of other cached files, in a cut with the same dead files. */
     Masks forCover(Stores stores, Table table, Cover cover) {
-        return new Masks(stored, deadIn(stores, table, cover), hiddenIn(stores, table, cover));
+        return forCover(stores, table, cover, Set.of());
+    }
+
+    /** @param clean the sources that are known to have no dead row */
+    Masks forCover(Stores stores, Table table, Cover cover, Set<String> clean) {
+        List<Cover.Piece> doubtful = cover.pieces().stream()
+                .filter(piece -> !clean.contains(piece.source()))
+                .toList();
+        return new Masks(stored, deadIn(stores, table, doubtful), hiddenIn(stores, table, cover));
     }
 
     /** What the masks of a later cut are if none of its rows has died since. It reads no dead file and no origins. */
@@ -73,12 +82,12 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
         return all;
     }
 
-    private static Map<String, RoaringBitmap> deadIn(Stores stores, Table table, Cover cover) {
+    private static Map<String, RoaringBitmap> deadIn(Stores stores, Table table, List<Cover.Piece> pieces) {
         if (table.edits().dead().isEmpty()) {
             return Map.of();
         }
         FileStore home = stores.files(table, table.editStore().orElseThrow());
-        return ofEach(cover.pieces(), piece -> {
+        return ofEach(pieces, piece -> {
             DataFile file = unranged(piece.file());
             return stores.deadRows()
                     .maskOfCached(

@@ -1,5 +1,8 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.data.util.Futures;
 import static java.util.stream.Collectors.toConcurrentMap;
 
 import io.fedcat.stores.cached.CachedFile;
@@ -11,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;
 import org.roaringbitmap.RoaringBitmap;
@@ -73,10 +75,12 @@ final class MisreadValueFinder {
     }
 
     private Group judge(FileIO io, List<String> files, List<FileField> fields) {
-        Map<String, List<Found>> byFile = files.parallelStream()
+        List<String> doubtful = files.stream()
                 .filter(file -> !MisreadValues.isRuledOutBy(file, fields))
                 .distinct()
-                .collect(toConcurrentMap(Function.identity(), file -> judge(io, file, fields)));
+                .toList();
+        Map<String, List<Found>> byFile = new ConcurrentHashMap<>();
+        Futures.map(FooterCheck.READERS, doubtful, file -> byFile.put(file, judge(io, file, fields)));
         return new Group(byFile, byFile.values().stream().flatMap(List::stream).toList());
     }
 

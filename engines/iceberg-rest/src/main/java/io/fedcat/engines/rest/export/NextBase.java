@@ -53,7 +53,7 @@ final class NextBase {
                 if (!snapshotIsPresent.getAsBoolean()) {
                     throw new MissingDataException("expected the files of the last snapshot; found them deleted");
                 }
-                return finder.find(current.table(), current.written());
+                return finder.find(current.table(), current.written(), true);
             });
         }
     }

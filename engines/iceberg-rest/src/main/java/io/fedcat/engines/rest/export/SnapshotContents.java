@@ -1,5 +1,11 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Source;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import io.fedcat.data.row.Projection;
 import io.fedcat.engines.rest.export.MisreadValueFinder.Misread;
 import io.fedcat.model.table.Table;
@@ -38,6 +44,7 @@ record SnapshotContents(
      * @param copies the paths that they list in place of some data files' own
      * @param cachedCopies what is listed in place of the cached files at some paths
      * @param listsOldFiles whether a Python caller gets files that lack a field, or have it in a narrower type, as too large to be copied
+     * @param tail what has all rows outside the file stores, if the cache is not used. It cannot be extended.
      */
     record Base(
             Table table,
@@ -50,7 +57,8 @@ record SnapshotContents(
             Map<String, String> copies,
             Map<String, CachedFile> cachedCopies,
             List<MisfitFile> misfits,
-            boolean listsOldFiles) {
+            boolean listsOldFiles,
+            QuietTail.@Nullable Written tail) {
         Base with(Table withMoreFiles, List<ExportedManifest> all) {
             return new Base(
                     withMoreFiles,
@@ -63,7 +71,15 @@ record SnapshotContents(
                     copies,
                     cachedCopies,
                     misfits,
-                    listsOldFiles);
+                    listsOldFiles,
+                    tail);
+        }
+
+        /** Completes once the files that the search has written are stored. */
+        CompletableFuture<Void> durable() {
+            return tail == null
+                    ? CompletableFuture.completedFuture(null)
+                    : tail.files().durable();
         }
 
         Duration age() {
@@ -133,7 +149,7 @@ record SnapshotContents(
     /** The second half. A mask is made from the stored file, so all that were written must be durable. */
     SnapshotContents withDeathsSince(SnapshotContents earlier, Stores stores) {
         Masks found = earlier.table.edits().dead().equals(table.edits().dead())
-                ? masks.forCover(stores, table, cover)
+                ? masks.forCover(stores, table, cover, withoutDeadRows(earlier))
                 : Masks.of(stores, table, base, cover);
         // Only those of new files are judged. An earlier one may stand for other files' too.
         int known = earlier.misread.size();
@@ -149,5 +165,21 @@ record SnapshotContents(
                 written,
                 found,
                 Stream.concat(earlier.misread.stream(), live).toList());
+    }
+
+    /**
+     * The row stores of which an earlier cut with the same dead files showed no dead row, and which no mover feeds. What they have gained
+     * since are new origins, which cannot be dead, so their new files need not be read.
+     */
+    private Set<String> withoutDeadRows(SnapshotContents earlier) {
+        Set<String> clean = table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.ROWS)
+                .map(Source::name)
+                .collect(Collectors.toCollection(HashSet::new));
+        table.sources().stream().map(Source::move).filter(Objects::nonNull).forEach(move -> clean.remove(move.to()));
+        earlier.cover.pieces().stream()
+                .filter(piece -> earlier.masks.cached().containsKey(piece.file().path()))
+                .forEach(piece -> clean.remove(piece.source()));
+        return clean;
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.FooterCheck;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.util.Futures;
@@ -67,13 +68,21 @@ public final class SnapshotExporter {
     }
 
     public SnapshotExporter(Stores stores, Dialect dialect) {
-        this(stores, dialect, MOST_COPIED_BYTES);
+        this(stores, dialect, KnownManifests.NONE);
+    }
+
+    public SnapshotExporter(Stores stores, Dialect dialect, KnownManifests shared) {
+        this(stores, dialect, MOST_COPIED_BYTES, shared);
     }
 
     SnapshotExporter(Stores stores, Dialect dialect, long mostCopiedBytes) {
+        this(stores, dialect, mostCopiedBytes, KnownManifests.NONE);
+    }
+
+    private SnapshotExporter(Stores stores, Dialect dialect, long mostCopiedBytes, KnownManifests shared) {
         this.dialect = dialect;
         this.stores = stores;
-        this.finder = new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes);
+        this.finder = new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes, shared);
         this.nextBase = new NextBase(stores, finder);
     }
 
@@ -107,19 +116,21 @@ public final class SnapshotExporter {
         if (last != null && last.metadata().isDone()) {
             durable = last;
         }
-        SnapshotContents extended = current == null || oldestHeld.isEmpty() || wasDeleted()
-                ? null
-                : extend(current, table, oldestHeld.getAsLong());
-        SnapshotContents contents = extended == null ? findAnew(table) : extended;
-        current = contents;
-        if (last == null || !showsTheSame(last.contents(), contents) || (extended == null && !isPresent(last))) {
-            last = write(contents);
+        SnapshotContents known = current;
+        boolean mayExtend =
+                known != null && oldestHeld.isPresent() && known.base().tail() == null;
+        // It is asked beside the heads and the uploads, so that it adds no round trip.
+        CompletableFuture<Boolean> deleted = mayExtend ? wasDeleted() : CompletableFuture.completedFuture(false);
+        SnapshotContents extended = known != null && mayExtend ? extend(known, table, oldestHeld.getAsLong()) : null;
+        Written newest = extended == null ? null : show(extended, true);
+        if (newest == null || Futures.await(deleted)) {
+            newest = show(findAnew(table, oldestHeld.isPresent()), false);
         }
         if (oldestHeld.isPresent()) {
-            Written newest = last;
-            nextBase.follow(contents, () -> isPresent(newest));
+            Written followed = newest;
+            nextBase.follow(Objects.requireNonNull(current), () -> isPresent(followed));
         }
-        return last.metadata();
+        return newest.metadata();
     }
 
     /** Begins to fetch what a later export will need. Any thread may call it, also during an export. */
@@ -133,6 +144,15 @@ public final class SnapshotExporter {
         return ExportedMetadata.allowingNegativeZero(exported);
     }
 
+    /** @param isExtended otherwise the last snapshot serves only if its files are still there */
+    private Written show(SnapshotContents contents, boolean isExtended) {
+        current = contents;
+        if (last == null || !showsTheSame(last.contents(), contents) || (!isExtended && !isPresent(last))) {
+            last = write(contents);
+        }
+        return last;
+    }
+
     private Written write(SnapshotContents contents) {
         if (writer == null || writer.age().compareTo(REUSABLE_FOR) > 0) {
             writer = new SnapshotWriter(contents.base().store(), Objects.requireNonNull(uploads), dialect);
@@ -143,19 +163,18 @@ public final class SnapshotExporter {
     }
 
     /** Whether the cache has gone since an earlier snapshot. It waits for no upload. */
-    private boolean wasDeleted() {
+    private CompletableFuture<Boolean> wasDeleted() {
         Written earlier = durable;
-        if (earlier == null || isPresent(earlier)) {
-            return false;
-        }
-        durable = null;
-        return true;
+        return earlier == null
+                ? CompletableFuture.completedFuture(false)
+                : CompletableFuture.supplyAsync(() -> !isPresent(earlier), FooterCheck.READERS);
     }
 
-    private SnapshotContents findAnew(Table table) {
+    private SnapshotContents findAnew(Table table, boolean isBusy) {
+        durable = null;
         current = null;
         nextBase.abandon();
-        SnapshotContents found = finder.find(table, List.of());
+        SnapshotContents found = finder.find(table, List.of(), isBusy);
         uploads = new Uploads(found.base().store().io());
         writer = null;
         return found;
@@ -222,7 +241,9 @@ public final class SnapshotExporter {
 
     private static boolean showsTheSame(SnapshotContents written, SnapshotContents wanted) {
         return written.table().changedAt() == wanted.table().changedAt()
-                && written.base().age().compareTo(REUSABLE_FOR) < 0
+                && (written.base().tail() == null
+                        ? written.base().age().compareTo(REUSABLE_FOR) < 0
+                        : written.base().tail().equals(wanted.base().tail()))
                 && written.base().manifests().equals(wanted.base().manifests())
                 && Set.copyOf(written.cover().files())
                         .equals(Set.copyOf(wanted.cover().files()));

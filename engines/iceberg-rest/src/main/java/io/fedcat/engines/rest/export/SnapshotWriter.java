@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import org.roaringbitmap.RoaringBitmap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.data.error.StoreException;
@@ -83,11 +84,16 @@ final class SnapshotWriter {
                 manifests.add(
                         writeManifest(newFile(own, ofFiles, ".avro"), table, base.columns(), base.schema(), cached));
             }
-            manifests.add(deletes.manifestOf(
-                    contents.listedMasks(),
-                    dialect.readsDeletionVectors() && hasDeletes(table),
-                    table.changedAt(),
-                    suffix -> newFile(shared, table.changedAt(), suffix)));
+            Map<String, RoaringBitmap> masks = contents.listedMasks();
+            manifests.add(
+                    masks.isEmpty() && base.tail() != null
+                            ? NoDeletes.in(store, table.schema().id(), this::inTheDialect, own)
+                            : deletes.manifestOf(
+                                    masks,
+                                    dialect.readsDeletionVectors() && hasDeletes(table),
+                                    table.changedAt(),
+                                    suffix -> newFile(shared, table.changedAt(), suffix)));
+
             OutputFile list = newFile(own, table.changedAt(), ".list.avro");
             firstList = firstList == null ? list.location() : firstList;
             ExportedManifest.writeList(list, table.changedAt(), manifests);
@@ -105,7 +111,8 @@ final class SnapshotWriter {
             if (REPLIES_EARLY) {
                 return CompletableFuture.completedFuture(metadata);
             }
-            return CompletableFuture.allOf(shared.durable(), own.durable()).thenApply(durable -> metadata);
+            return CompletableFuture.allOf(shared.durable(), own.durable(), base.durable())
+                    .thenApply(durable -> metadata);
         } catch (IOException | RuntimeException e) {
             throw new StoreException(
                     "could not write a snapshot of %s in %s"
@@ -131,7 +138,11 @@ final class SnapshotWriter {
 
     private OutputFile newFile(Uploads uploads, long version, String suffix) {
         OutputFile file = uploads.newOutputFile(newPath(version, suffix));
-        return dialect.mayLackSnappy() && suffix.endsWith(".avro") ? ZstandardManifests.recompressing(file) : file;
+        return suffix.endsWith(".avro") ? inTheDialect(file) : file;
+    }
+
+    private OutputFile inTheDialect(OutputFile avro) {
+        return dialect.mayLackSnappy() ? ZstandardManifests.recompressing(avro) : avro;
     }
 
     private String newPath(long version, String suffix) {

@@ -1,5 +1,8 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.iceberg.io.ReachedFile;
+import io.fedcat.data.util.SharedThreads;
 import io.fedcat.data.error.StoreException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -7,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileInfo;
@@ -20,11 +22,7 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
  * data file, its manifest, their list and the metadata may become durable in any order, and together cost one round trip.
  */
 final class Uploads implements SupportsPrefixOperations {
-    private static final Executor THREADS = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "iceberg-upload");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private static final Executor THREADS = new SharedThreads("iceberg-upload", 128);
 
     private final SupportsPrefixOperations io;
     private final Map<String, byte[]> underWay = new ConcurrentHashMap<>();
@@ -44,9 +42,18 @@ final class Uploads implements SupportsPrefixOperations {
         return paths.anyMatch(underWay::containsKey) ? durable() : CompletableFuture.completedFuture(null);
     }
 
-    synchronized void put(String path, byte[] content) {
+    void put(String path, byte[] content) {
         underWay.put(path, content);
-        all = CompletableFuture.allOf(all, CompletableFuture.runAsync(() -> upload(path, content), THREADS));
+        begin(() -> upload(path, content));
+    }
+
+    /** For a file whose content follows from its path. */
+    void putIfAbsent(String path, byte[] content) {
+        begin(() -> {
+            if (!io.newInputFile(path).exists()) {
+                upload(path, content);
+            }
+        });
     }
 
     @Override
@@ -83,6 +90,13 @@ final class Uploads implements SupportsPrefixOperations {
         io.deletePrefix(prefix);
     }
 
+    private void begin(Runnable work) {
+        CompletableFuture<Void> done = CompletableFuture.runAsync(work, THREADS);
+        synchronized (this) {
+            all = CompletableFuture.allOf(all, done);
+        }
+    }
+
     private void upload(String path, byte[] content) {
         try {
             try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
@@ -90,7 +104,9 @@ final class Uploads implements SupportsPrefixOperations {
             }
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw new StoreException("could not write " + path, e);
+            throw e instanceof StoreException || new Location(path).isLocal()
+                    ? new StoreException("could not write " + path, e)
+                    : ReachedFile.failureTo("write " + path, e);
         } finally {
             underWay.remove(path);
         }

@@ -465,6 +465,11 @@ public final class IcebergCache implements CacheDirectory {
         return newPath(renumbered, schemaId, suffix);
     }
 
+    /** The path of a file that serves all cuts of one schema, and whose content follows from its name. */
+    public String renumbered(long schemaId, String name) {
+        return renumbered + prefix(schemaId) + name;
+    }
+
     /** Their lengths, by their paths and in the order of those. */
     public Map<String, Long> listRenumbered(long schemaId) {
         Map<String, Long> lengths = new TreeMap<>();

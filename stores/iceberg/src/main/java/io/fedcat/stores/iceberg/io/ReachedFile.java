@@ -56,13 +56,17 @@ public record ReachedFile(InputFile file, Outage outage) implements InputFile {
             } catch (StoreException | NotFoundException known) {
                 throw known;
             } catch (RuntimeException e) {
-                Throwable cause =
-                        e instanceof UncheckedIOException wrapper ? Objects.requireNonNull(wrapper.getCause()) : e;
-                throw hasStatus(e, FORBIDDEN)
-                        ? new NoPermissionException("could not " + what, cause)
-                        : new OutOfReachException("could not " + what, cause);
+                throw failureTo(what, e);
             }
         });
+    }
+
+    /** For a request that has failed, though not by the store's word on a file. */
+    public static OutOfReachException failureTo(String what, Exception e) {
+        Throwable cause = e instanceof UncheckedIOException wrapper ? Objects.requireNonNull(wrapper.getCause()) : e;
+        return hasStatus(e, FORBIDDEN)
+                ? new NoPermissionException("could not " + what, cause)
+                : new OutOfReachException("could not " + what, cause);
     }
 
     /** As the AWS SDK words it, which this module does not depend on. */
