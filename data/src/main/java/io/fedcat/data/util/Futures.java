@@ -1,11 +1,11 @@
 package io.fedcat.data.util;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** Waits for work on other threads. */
 public final class Futures {

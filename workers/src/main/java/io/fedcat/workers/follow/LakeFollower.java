@@ -1,6 +1,5 @@
 package io.fedcat.workers.follow;
 
-import io.fedcat.workers.Sleep;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.change.AttachSource;
@@ -20,6 +19,7 @@ import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.attach.RestTable;
 import io.fedcat.stores.core.SumKeeping;
 import io.fedcat.stores.rest.RestCatalog;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;

@@ -1,13 +1,13 @@
 package io.fedcat.engines.rest;
 
-import io.fedcat.data.error.NoPermissionException;
-import io.fedcat.data.error.OutOfReachException;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.fedcat.data.error.NoPermissionException;
 import io.fedcat.data.error.NotExportableException;
+import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;

@@ -1,9 +1,9 @@
 package io.fedcat.engines.rest;
 
-import io.fedcat.engines.rest.export.KnownManifests;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.engines.rest.export.Dialect;
+import io.fedcat.engines.rest.export.KnownManifests;
 import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;

@@ -1,22 +1,22 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.parquet.MisreadValues.Plainness;
-import io.fedcat.stores.parquet.FooterCheck;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
+import io.fedcat.data.util.Futures;
 import io.fedcat.data.util.SharedThreads;
 import io.fedcat.data.util.Slices;
-import io.fedcat.data.util.Futures;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.FooterCheck;
 import io.fedcat.stores.parquet.IcebergTypes;
+import io.fedcat.stores.parquet.MisreadValues.Plainness;
 import io.fedcat.stores.parquet.Misreadings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -1,12 +1,12 @@
 package io.fedcat.stores.parquet;
 
-import io.fedcat.data.util.SharedThreads;
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.util.SharedThreads;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;

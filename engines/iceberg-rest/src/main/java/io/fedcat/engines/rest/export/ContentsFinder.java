@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.location.Location;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -21,6 +20,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.iceberg.Copies;
 import io.fedcat.stores.iceberg.IcebergStore;
 import io.fedcat.stores.iceberg.metadata.Schemas;
+import io.fedcat.stores.location.Location;
 import io.fedcat.stores.parquet.Copy;
 import io.fedcat.stores.parquet.Copy.Stored;
 import io.fedcat.stores.parquet.FileField;

@@ -1,7 +1,7 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.data.util.Futures;
 import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.util.Futures;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.parquet.AttachedFileIO;

@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.Set;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.Source;
@@ -13,6 +12,7 @@ import io.fedcat.stores.core.cache.Cover;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;

@@ -1,12 +1,11 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.fedcat.stores.parquet.FooterCheck;
-import io.fedcat.data.util.Futures;
 import static java.util.stream.Collectors.toConcurrentMap;
 
+import io.fedcat.data.util.Futures;
 import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.FooterCheck;
 import io.fedcat.stores.parquet.MisreadRows;
 import io.fedcat.stores.parquet.MisreadValues;
 import io.fedcat.stores.parquet.MisreadValues.Found;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;
 import org.roaringbitmap.RoaringBitmap;

@@ -3,7 +3,6 @@ package io.fedcat.engines.rest.export;
 import io.fedcat.stores.iceberg.IcebergStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -18,7 +17,8 @@ final class NoDeletes {
     /** @param encoding is applied to the file that Iceberg writes to */
     static ExportedManifest in(IcebergStore store, long schemaId, UnaryOperator<OutputFile> encoding, Uploads uploads)
             throws IOException {
-        long length = write("", schemaId, encoding, bytes -> bytes.length).manifest().length();
+        long length =
+                write("", schemaId, encoding, bytes -> bytes.length).manifest().length();
         // Another release, or another encoding, may give it another length.
         String path = store.icebergCache().renumbered(schemaId, "no-deletes-%s.avro".formatted(length));
         return write(path, schemaId, encoding, bytes -> {

@@ -1,13 +1,9 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Source;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import io.fedcat.data.row.Projection;
 import io.fedcat.engines.rest.export.MisreadValueFinder.Misread;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cached.CachedFile;
@@ -16,14 +12,18 @@ import io.fedcat.stores.core.cache.CoverExtension;
 import io.fedcat.stores.iceberg.IcebergStore;
 import io.fedcat.stores.parquet.FileField;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

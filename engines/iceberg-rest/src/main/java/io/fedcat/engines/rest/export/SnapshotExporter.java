@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.parquet.FooterCheck;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.util.Futures;
@@ -8,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.parquet.FooterCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

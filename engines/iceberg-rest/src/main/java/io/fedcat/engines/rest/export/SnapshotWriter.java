@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import org.roaringbitmap.RoaringBitmap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.data.error.StoreException;
@@ -35,6 +34,7 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.OutputFile;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes the small files of one table's snapshots: a manifest of the cached files, one of deletes, their list and the

@@ -1,9 +1,9 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.location.Location;
-import io.fedcat.stores.iceberg.io.ReachedFile;
-import io.fedcat.data.util.SharedThreads;
 import io.fedcat.data.error.StoreException;
+import io.fedcat.data.util.SharedThreads;
+import io.fedcat.stores.iceberg.io.ReachedFile;
+import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package io.fedcat.stores.core.cache;
 
-import io.fedcat.stores.cached.LaneRanges;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.cached.CacheDirectory;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cached.CacheDirectory;
 import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.cached.FreshRows;
+import io.fedcat.stores.cached.LaneRanges;
 import io.fedcat.stores.cached.Sieve;
 import io.fedcat.stores.dead.DeadSet;
 import java.time.Duration;
