@@ -1,6 +1,6 @@
 package io.fedcat.catalog.rules;
 
-import io.fedcat.model.table.UnplacedColumns;
+import io.fedcat.model.change.UnplacedColumns;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.ArrayList;

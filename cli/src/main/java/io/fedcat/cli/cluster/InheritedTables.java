@@ -1,6 +1,6 @@
 package io.fedcat.cli.cluster;
 
-import io.fedcat.model.table.UnplacedColumns;
+import io.fedcat.model.change.UnplacedColumns;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.FormatLevel;

@@ -4,7 +4,7 @@ import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.Version;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.report.Clock;
-import io.fedcat.model.table.UnplacedColumns;
+import io.fedcat.model.change.UnplacedColumns;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

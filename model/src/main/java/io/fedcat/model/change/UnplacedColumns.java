@@ -1,7 +1,10 @@
-package io.fedcat.model.table;
+package io.fedcat.model.change;
 
 import io.fedcat.model.schema.NestedType;
-import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Upsert;
 import java.util.Arrays;
