@@ -1,15 +1,11 @@
 package io.fedcat.catalog.rules;
 
-import io.fedcat.model.change.UnplacedColumns;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.tables.RetiredKeys;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.UnplacedColumns;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Field;
@@ -18,7 +14,11 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.SourcePosition;
 import io.fedcat.model.table.Table;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

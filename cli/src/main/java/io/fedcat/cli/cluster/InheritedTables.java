@@ -1,10 +1,10 @@
 package io.fedcat.cli.cluster;
 
-import io.fedcat.model.change.UnplacedColumns;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.UnplacedColumns;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.table.LogField;

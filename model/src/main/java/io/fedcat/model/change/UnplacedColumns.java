@@ -1,12 +1,12 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Upsert;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,8 +3,8 @@ package io.fedcat.workers.keyed;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.Version;
 import io.fedcat.model.FormatLevel;
-import io.fedcat.model.report.Clock;
 import io.fedcat.model.change.UnplacedColumns;
+import io.fedcat.model.report.Clock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
