@@ -1,5 +1,6 @@
 package io.fedcat.recovery.purge;
 
+import io.fedcat.workers.collect.SurveyScope;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.engines.splits.CutSource;
@@ -84,7 +85,7 @@ public final class Purge {
         this.lanes = new LeftInLanes(context, dead, stalls);
         this.files = new LeftInFiles(dead, stalls, context.patience().dividedBy(2));
         this.collector =
-                new Collector(context.withListener(context.listener().andThen(this::noteFailure)), Duration.ZERO);
+                new Collector(context.withListener(context.listener().andThen(this::noteFailure)), Duration.ZERO, SurveyScope.whole());
     }
 
     public Report round() {

@@ -1,5 +1,6 @@
 package io.fedcat.workers.collect;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.retention.Retention;
@@ -26,7 +27,7 @@ class SurveyIT extends OnOwnCatalog {
         awaitHorizon();
         shipments.collect();
 
-        assertThat(Survey.of(slow, cut, retention)).isEmpty();
+        assertThat(Survey.of(slow, cut, retention, SurveyScope.whole())).isEmpty();
 
         assertThat(steps.of(Step.FAILED))
                 .map(Event::detail)

@@ -1,5 +1,7 @@
 package io.fedcat.stores;
 
+import java.util.Iterator;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.file.Seal;
@@ -107,9 +109,28 @@ public interface FileStore extends Store {
      * Checks that the store has every data file and dead file that fedcat wrote for these bounds, with its length. It reads the manifests and lists
      * the files, but opens none of them.
      *
+     * @return how many data files the bounds have
      * @throws io.fedcat.data.error.MissingDataException if it lacks one
      */
-    void requireAllFiles(FileBounds bounds);
+    long requireAllFiles(FileBounds bounds);
+
+    /**
+     * As {@link #requireAllFiles}, but it passes over the data files and manifests whose tokens pass a test, and its cost does not grow with them.
+     */
+    long requireFilesBut(FileBounds bounds, LongPredicate isOld);
+
+    /**
+     * As {@link #collect}, but it does not list the data files. It finds those that a manifest of its own names, and so leaves the ones
+     * whose writer died before it wrote a manifest.
+     */
+    long collectReplaced(Retention retention);
+
+    /**
+     * The files of each of the manifests within the bounds, the newest manifest first. Each is read when it is asked for.
+     *
+     * @param columns those whose {@link DataFile#ranges} are wanted
+     */
+    Iterator<List<DataFile>> newestFirst(FileBounds bounds, Projection columns);
 
     /**
      * Checks that the snapshot of these bounds exists, their first and last manifest, and their newest dead file. That is enough to tell the store from an

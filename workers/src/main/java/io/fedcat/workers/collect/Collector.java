@@ -1,5 +1,6 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.stores.FileStore;
 import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.data.disk.Disk;
@@ -53,7 +54,16 @@ public final class Collector extends Worker {
     private static final String WHOLE_TABLE = "";
     private static final String DEAD_FILES = "dead files";
 
+    /** How a round has ended. */
+    enum Outcome {
+        /** It has freed all that its retention lets go. */
+        FINISHED,
+        PAUSED,
+        UNFINISHED
+    }
+
     private final TableClient catalog;
+    private final SurveyScope scope;
     private final Salvages salvages;
     private final CopyCheck copies;
     private final CacheUpkeep cache;
@@ -69,12 +79,24 @@ public final class Collector extends Worker {
     /** In this round. */
     private final Set<String> collected = new HashSet<>();
 
+    private boolean hasLeftWork;
+    private Outcome outcome = Outcome.UNFINISHED;
+
     public Collector(WorkerContext context, Duration every) {
+        this(context, every, SurveyScope.usual());
+    }
+
+    public Collector(WorkerContext context, Duration every, SurveyScope scope) {
+        this(context, every, scope, new CacheUpkeep());
+    }
+
+    Collector(WorkerContext context, Duration every, SurveyScope scope, CacheUpkeep cache) {
         super(context, every);
+        this.scope = scope;
         this.catalog = new TableClient(context);
         this.salvages = new Salvages(context);
-        this.copies = new CopyCheck(context);
-        this.cache = new CacheUpkeep(context, catalog);
+        this.copies = new CopyCheck(context, cache::latelyListed);
+        this.cache = cache;
         this.stranded = new StrandedHolds(context);
     }
 
@@ -102,6 +124,8 @@ public final class Collector extends Worker {
 
     private boolean collectAll() {
         collected.clear();
+        hasLeftWork = false;
+        outcome = Outcome.UNFINISHED;
         Retention retention = catalog.retention();
         context.report(Step.SURVEYED, "", 0, "the horizon is at version " + retention.horizon());
         Optional<Table> found = catalog.tableUnlessDropped();
@@ -125,19 +149,30 @@ public final class Collector extends Worker {
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
             if (vacated.contains(source)
-                    || isLogStillRead(source, retention)
-                    || salvaged.keeps(source)
-                    || found.filter(table -> isNeededBySearch(source, table, retention))
-                            .isPresent()) {
+                    || isLogStillRead(source, retention)) {
                 continue;
             }
-            if (!source.freed()) {
+            if (salvaged.keeps(source)
+                    || found.filter(table -> isNeededBySearch(source, table, retention))
+                            .isPresent()) {
+                hasLeftWork |= !source.freed();
+            } else if (!source.freed()) {
                 free(source.source(), retention, () -> vacateAndReport(source, retention));
             } else if (found.isEmpty() && !isTableRetained(source, retention)) {
                 vacateAgain(source, retention);
             }
         }
+        if (found.isPresent()
+                && !hasLeftWork
+                && found.get().sources().stream().map(Source::name).allMatch(collected::contains)) {
+            scope.settle(found.get(), retention);
+            outcome = Outcome.FINISHED;
+        }
         return false;
+    }
+
+    Outcome outcome() {
+        return outcome;
     }
 
     /** Whether the last round has freed all that it may of a source that the table has. */
@@ -147,20 +182,27 @@ public final class Collector extends Worker {
 
     /** No backup names the cache. The survey goes on too, since it finds damaged stores and guards against a catalog that goes back. */
     private void tendWhilePaused(Table table, Retention retention) {
-        if (Survey.of(context, table, retention).filter(Survey::confirm).isPresent()) {
-            collectCacheAndKeepRoom(table, retention);
+        if (Survey.of(context, table, retention, scope).filter(Survey::confirm).isPresent()) {
+            scope.noteListed();
+            collectCache(table, retention);
+            keepRoom(table, retention);
             try {
                 table.sources().stream()
                         .filter(source -> source.kind() == SourceKind.LOG)
                         .forEach(log -> checkForeignReaders(table, log));
+                outcome = hasLeftWork ? Outcome.UNFINISHED : Outcome.PAUSED;
             } catch (StoreException e) {
                 context.reportFailure(e);
             }
         }
     }
 
-    private void collectCacheAndKeepRoom(Table table, Retention retention) {
-        TableCache.homeOf(table).ifPresent(home -> cache.collect(table, home, retention.horizon()));
+    private void collectCache(Table table, Retention retention) {
+        TableCache.homeOf(table)
+                .ifPresent(home -> hasLeftWork |= !cache.collect(context, catalog, table, home, retention.horizon()));
+    }
+
+    private void keepRoom(Table table, Retention retention) {
         table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
         table.editStore().ifPresent(home -> mendDeadFiles(table, home, retention));
     }
@@ -177,20 +219,24 @@ public final class Collector extends Worker {
 
     /** Returns false if the table's rows are not known to be safe, so that nothing more may be freed. */
     private boolean surveyAndCollectFiles(Table table, Retention retention) {
-        Optional<Survey> survey = Survey.of(context, table, retention);
+        Optional<Survey> survey = Survey.of(context, table, retention, scope);
         if (survey.isEmpty()) {
             return false;
         }
         // The files come first, since a full disk may have no room for a confirmation until some are gone.
         collectEach(table, retention, source -> source.kind() == SourceKind.FILES);
+        if (!hasLeftWork) {
+            scope.noteListed();
+        }
         table.editStore()
                 .ifPresent(home -> free(home.name(), retention, () -> sums.free(context.stores(), table, retention)));
         return survey.get().confirm();
     }
 
     private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
-
-        // The logs come first, since the search for their records needs the deleted rows that a row store is about to
+        // A backlog of checks must not hold it up, and they read the files that it finds.
+        collectCache(table, retention);
+        // The logs come before the row stores, since the search for their records needs the deleted rows that a row store is about to
         // free.
         if (!salvaged.keeps(table.id(), SourceKind.LOG)) {
             copies.keepUncopiedInFormerLogs(table, retention);
@@ -204,8 +250,7 @@ public final class Collector extends Worker {
                 collectEach(table, retention, source -> source.kind() == kind);
             }
         }
-
-        collectCacheAndKeepRoom(table, retention);
+        keepRoom(table, retention);
     }
 
     private void collectEach(Table table, Retention retention, Predicate<Source> wanted) {
@@ -222,7 +267,7 @@ public final class Collector extends Worker {
             }
             long bytes = store instanceof RowStore rows
                     ? rows.collect(retention, field -> mayBeMappedAgain(table, source, field))
-                    : store.collect(retention);
+                    : scope.isWhole(source) ? store.collect(retention) : ((FileStore) store).collectReplaced(retention);
             collected.add(source.name());
             reportKept(source.name(), store);
             return bytes;
@@ -422,6 +467,7 @@ public final class Collector extends Worker {
             }
         } catch (StoreException e) {
             // The survey has shown that the rows are safe, so the other stores may still be freed.
+            hasLeftWork = true;
             context.reportFailure(e);
         }
     }

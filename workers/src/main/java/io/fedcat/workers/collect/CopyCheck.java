@@ -1,5 +1,9 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.model.table.MovePolicy;
+import java.util.function.Supplier;
+import io.fedcat.stores.cached.Chunk;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.RowTooLongException;
 import io.fedcat.data.error.StoreException;
@@ -63,6 +67,7 @@ final class CopyCheck {
 
     private final WorkerContext context;
     private final TableClient catalog;
+    private final Supplier<List<Chunk>> cached;
 
     /** By source, how far this process has checked under one schema. */
     private final Map<String, LaneVector> checked = new HashMap<>();
@@ -77,7 +82,9 @@ final class CopyCheck {
     /** The check was overtaken by a change of the schema or by the horizon, so the round must begin again. */
     static final class Outdated extends RuntimeException {}
 
-    CopyCheck(WorkerContext context) {
+    /** @param cached gives files that may hold the records which have moved lately */
+    CopyCheck(WorkerContext context, Supplier<List<Chunk>> cached) {
+        this.cached = cached;
         this.context = context;
         this.catalog = new TableClient(context);
     }
@@ -322,13 +329,35 @@ final class CopyCheck {
                 .mapToObj(lane -> movedOf(source, lane, Math.max(noted.get(lane), floor.get(lane))))
                 .filter(range -> range.length() > 0)
                 .toList();
-        Origins missing =
-                uncopied(table, source, moved, retention, (ranges, values) -> recordsIn(table, source, ranges, values));
+        Origins missing = uncopied(
+                table,
+                source,
+                leftByBulkCheck(table, source, moved),
+                retention,
+                (ranges, values) -> recordsIn(table, source, ranges, values));
         if (!missing.isEmpty() && !wereNeverTaken.test(moved, missing)) {
             keepRecords(table, source, missing, noted, retention);
         }
         if (!noted.equals(source.lanes().start())) {
             noteChecked(log, source);
+        }
+    }
+
+    private List<LaneRange> leftByBulkCheck(Table table, Source log, List<LaneRange> moved) {
+        MovePolicy move = log.move();
+        boolean goesToRows = move != null && table.source(move.to()).kind() == SourceKind.ROWS;
+        if (moved.isEmpty() || log.mapping().isEmpty() || goesToRows) {
+            return moved;
+        }
+        try {
+            return new BulkCheck(context.stores(), table, log, moved, cached.get())
+                    .run(proved -> noteChecked(
+                            context.stores().log(table, log),
+                            log.with(log.lanes().withStart(proved))));
+        } catch (OutOfReachException e) {
+            throw e;
+        } catch (StoreException explainedByTheSearch) {
+            return moved;
         }
     }
 

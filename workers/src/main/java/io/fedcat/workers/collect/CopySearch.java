@@ -48,8 +48,6 @@ final class CopySearch {
     private final Fingerprints values;
     private final Set<String> filesRead = new HashSet<>();
 
-    private record File(Source source, DataFile data) {}
-
     /** What is still to be read of a lane of a row store. */
     private record Unread(RowStore store, Projection columns, LaneRange range) {}
 
@@ -107,15 +105,15 @@ final class CopySearch {
 
     private void search(Table table, boolean rowStoresToo) {
         passOverDead(stores.deadRows().of(table));
-        Deque<File> files = newestFiles(table);
+        NewestFiles files = newestFiles(table);
         Deque<Unread> lanes = rowStoresToo ? lanesOf(table) : new ArrayDeque<>();
         // Nothing says which kind of store the rows went to, so both get the same effort.
         long fileRows = 0;
         long lanePositions = 0;
         while (!wanted.isEmpty() && !(files.isEmpty() && lanes.isEmpty())) {
             if (lanes.isEmpty()
-                    || (!files.isEmpty() && fileRows + files.getFirst().data().rows() <= lanePositions)) {
-                fileRows += read(table, files.removeFirst());
+                    || (!files.isEmpty() && fileRows + files.peek().data().rows() <= lanePositions)) {
+                fileRows += read(table, files.take());
             } else {
                 lanePositions += readLastPage(lanes);
             }
@@ -138,7 +136,7 @@ final class CopySearch {
                                 position -> found(new Origin(name, run.lane(), position))))));
     }
 
-    private long read(Table table, File file) {
+    private long read(Table table, NewestFiles.File file) {
         FileStore store = stores.files(table, file.source());
         AtomicBoolean hasAny = new AtomicBoolean();
         forEachRun(
@@ -207,18 +205,14 @@ final class CopySearch {
         }
     }
 
-    private Deque<File> newestFiles(Table table) {
-        List<File> files = new ArrayList<>();
-        for (Source source : ConfirmedRows.ownFileStores(table)) {
-            FileStore store = stores.files(table, source);
-            try (Stream<DataFile> listed = store.list(source.files(), Projection.of(table, source, List.of()))) {
-                listed.filter(data -> !filesRead.contains(data.path()))
-                        .forEach(data -> files.add(new File(source, data)));
-            }
-        }
-        files.sort(
-                Comparator.comparingLong(file -> -Snapshot.tokenIn(file.data().path())));
-        return new ArrayDeque<>(files);
+    private NewestFiles newestFiles(Table table) {
+        List<Predicate<DataFile>> bySource = wanted.runsBySource().entrySet().stream()
+                .map(runs -> NewestFiles.mayHold(formerNames.isEmpty() ? runs.getKey() : null, runs.getValue()))
+                .toList();
+        return new NewestFiles(
+                stores,
+                table,
+                file -> !filesRead.contains(file.path()) && bySource.stream().anyMatch(mayHold -> mayHold.test(file)));
     }
 
     private Deque<Unread> lanesOf(Table table) {

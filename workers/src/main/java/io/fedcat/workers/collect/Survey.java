@@ -26,7 +26,8 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
      *
      * @param table read after the retention, so that it shows every hand-off whose source is to be freed
      */
-    static Optional<Survey> of(WorkerContext context, Table table, Retention retention) {
+    static Optional<Survey> of(WorkerContext context, Table table, Retention retention, SurveyScope scope) {
+        scope.beginRound(table);
         long lastToken = retention.lastToken();
         Map<String, Long> rowsInFiles = new HashMap<>();
         // A catalog that went back would otherwise blame a trimmed log, and the way out of that error loses rows.
@@ -55,7 +56,13 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
                         context,
                         table,
                         table.sources(),
-                        source -> context.stores().requireSound(table, source));
+                        source -> {
+                            if (files.contains(source)) {
+                                scope.requireFiles(context.stores().files(table, source), source);
+                            } else {
+                                context.stores().requireSound(table, source);
+                            }
+                        });
         return passed ? Optional.of(new Survey(context, table, lastToken, Map.copyOf(rowsInFiles))) : Optional.empty();
     }
 

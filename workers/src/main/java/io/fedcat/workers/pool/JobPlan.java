@@ -1,5 +1,8 @@
 package io.fedcat.workers.pool;
 
+import io.fedcat.workers.fold.FoldPace;
+import io.fedcat.workers.collect.PooledCollector;
+import io.fedcat.workers.collect.Agenda;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -110,7 +113,7 @@ record JobPlan(
         if (OverlapWatch.isNeededFor(table)) {
             plans.add(new JobPlan("check against attached history", JobKind.COLLECT, locations, OverlapWatch::new));
         }
-        plans.add(collector(locations));
+        plans.add(collector(locations, tables));
         return plans;
     }
 
@@ -136,12 +139,18 @@ record JobPlan(
 
     /** All that a dropped table still needs. */
     static JobPlan ofDroppedTable() {
-        return collector(List.of());
+        return new JobPlan(
+                "collector", JobKind.COLLECT, List.of(), context -> new Collector(context, Collector.DEFAULT_EVERY));
     }
 
-    private static JobPlan collector(List<String> locations) {
+    private static JobPlan collector(List<String> locations, int tables) {
+        Agenda agenda = new Agenda();
         return new JobPlan(
-                "collector", JobKind.COLLECT, locations, context -> new Collector(context, Collector.DEFAULT_EVERY));
+                "collector",
+                JobKind.COLLECT,
+                locations,
+                context -> new PooledCollector(context, agenda),
+                table -> agenda.firstSleep(table, tables));
     }
 
     /** A mover for each block of lanes, up to one for each core, so that a large table can use the whole process. */

@@ -37,6 +37,9 @@ final class Seats {
     /** The table's own pool also merges, moves and collects, so it publishes so much of what another does. */
     private static final double SHARE_OF_OWNER = 0.6;
 
+    /** With so many seats, that work alone is as much as another's share, so the owner keeps only one lane. */
+    private static final int SEATS_THAT_FREE_THE_OWNER = 3;
+
     private final WorkerContext context;
     private final String source;
     private @Nullable Turn seat;
@@ -167,8 +170,11 @@ final class Seats {
                 .toList();
         double[] passed = new double[ordered.size() + 1];
         int own = 0;
+        double ofOwner = ordered.stream().filter(seat -> !seat.holder().equals(owner)).count() >= SEATS_THAT_FREE_THE_OWNER - 1
+                ? 0
+                : SHARE_OF_OWNER;
         for (int i = 0; i < ordered.size(); i++) {
-            passed[i + 1] = passed[i] + (ordered.get(i).holder().equals(owner) ? SHARE_OF_OWNER : 1);
+            passed[i + 1] = passed[i] + (ordered.get(i).holder().equals(owner) ? ofOwner : 1);
             own = ordered.get(i).token() == token ? i : own;
         }
         int spare = lanes - ordered.size();

@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.Iterator;
+import java.util.Comparator;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
@@ -77,6 +79,18 @@ final class FileListing {
                 .flatMap(some -> (areWorthThreads(some) ? some.parallelStream() : some.stream())
                         .map(part -> select(part, mayMatch)).toList().stream())
                 .flatMap(List::stream);
+    }
+
+    /** See {@link io.fedcat.stores.FileStore#newestFirst}. */
+    Iterator<List<DataFile>> newestFirst(FileBounds bounds) {
+        return Stream.concat(
+                        Stream.ofNullable(bounds.snapshot()).flatMap(snapshot -> partsOf(snapshot).stream()),
+                        bounds.manifests().stream().map(this::partOf))
+                .sorted(Comparator.comparingLong(part -> -Snapshot.tokenIn(part.path())))
+                .toList()
+                .stream()
+                .map(part -> select(part, any -> true))
+                .iterator();
     }
 
     private List<Part> partsOf(Snapshot snapshot) {

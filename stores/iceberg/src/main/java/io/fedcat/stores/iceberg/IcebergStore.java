@@ -1,5 +1,8 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.Iterator;
+import io.fedcat.stores.iceberg.upkeep.RetainedNames;
+import java.util.function.ToLongBiFunction;
 import io.fedcat.data.disk.Reserve;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.MissingDataException;
@@ -131,6 +134,7 @@ public final class IcebergStore implements FileStore {
     private final IcebergDeadFiles deadFiles;
     private final EditNotes editNotes;
     private final Takeovers takeovers;
+    private volatile RetainedNames retainedNames = RetainedNames.NONE;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
@@ -200,7 +204,7 @@ public final class IcebergStore implements FileStore {
             return Optional.empty();
         }
         Manifest manifest = writeManifest(token, columns, files);
-        files.forEach(file -> readBack.dataFile(file, columns));
+        readBack.dataFiles(files, columns);
         readBack.manifest(manifest);
         return Optional.of(manifest);
     }
@@ -261,18 +265,32 @@ public final class IcebergStore implements FileStore {
     }
 
     @Override
-    public void requireAllFiles(FileBounds bounds) {
+    public long requireAllFiles(FileBounds bounds) {
+        return requireFiles(bounds, DataFileCensus::requireAll);
+    }
+
+    @Override
+    public long requireFilesBut(FileBounds bounds, LongPredicate isOld) {
+        return requireFiles(bounds, (census, listings) -> census.requireAllBut(listings, isOld));
+    }
+
+    private long requireFiles(FileBounds bounds, ToLongBiFunction<DataFileCensus, List<Listing>> check) {
         Snapshot snapshot = bounds.snapshot();
         List<Listing> folded = snapshot == null || snapshot.wasAttached()
                 ? List.of()
                 : load(snapshot).listings();
         DataFileCensus census = new DataFileCensus(io, layout);
-        attempt("list", () -> {
-            Stream.concat(folded.stream(), loose(bounds)).forEach(census::require);
+        return attempt("list", () -> {
+            long files = check.applyAsLong(
+                    census, Stream.concat(folded.stream(), loose(bounds)).toList());
             deadFiles.lost(bounds.edits(), census).forEach(deadFiles::read);
-
-            return census;
+            return files;
         });
+    }
+
+    @Override
+    public Iterator<List<io.fedcat.data.file.DataFile>> newestFirst(FileBounds bounds, Projection columns) {
+        return new FileListing(this, null, columns, columns).newestFirst(bounds);
     }
 
     @Override
@@ -596,14 +614,25 @@ public final class IcebergStore implements FileStore {
 
     @Override
     public long collect(Retention retention) {
+        return collect(retention, true);
+    }
+
+    @Override
+    public long collectReplaced(Retention retention) {
+        return collect(retention, false);
+    }
+
+    private long collect(Retention retention, boolean listsData) {
         List<Retention.Store> retained = tenancy.retainedBy(retention);
         if (retained.isEmpty() || isOnlyAttached(retained)) {
             return 0;
         }
         admit(retention.lastToken());
-        long freed = attempt(
-                "collect in",
-                () -> new Orphans(io, layout).delete(retention.lastToken(), retention::hasEnded, retained));
+        long freed = attempt("collect in", () -> {
+            RetainedNames names = (listsData ? RetainedNames.NONE : retainedNames).of(retained, io, layout);
+            retainedNames = names;
+            return new Orphans(io, layout, names).delete(retention.lastToken(), retention::hasEnded, listsData);
+        });
         badRecords().addMissingReceipts(retention::hasEnded);
         return freed;
     }
@@ -627,7 +656,7 @@ public final class IcebergStore implements FileStore {
             Stream.concat(badRecords().names().stream(), badRecords().lost().stream())
                     .filter(name -> FileToken.of(name).stream().anyMatch(mayGo))
                     .forEach(badRecords()::delete);
-            return new Orphans(io, layout).delete(source.version(), token -> token <= source.lastToken(), List.of())
+            return new Orphans(io, layout, null).delete(source.version(), token -> token <= source.lastToken(), true)
                     + cache.deleteBelow(source.version())
                     + sumFiles().deleteAllBut(Set.of(), source.version(), source.version());
         });

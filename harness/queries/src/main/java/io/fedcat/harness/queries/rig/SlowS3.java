@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.rig;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.fedcat.local.net.Port;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -58,6 +59,12 @@ public final class SlowS3 implements ProxyInterceptor {
         }
     }
 
+    /** Of the bodies of replies and of requests. */
+    public record Bytes(long read, long written) {}
+
+    private final AtomicLong bytesRead = new AtomicLong();
+    private final AtomicLong bytesWritten = new AtomicLong();
+
     /** By the first part of their keys. */
     private final Map<String, S3Requests> counts = new ConcurrentHashMap<>();
 
@@ -102,6 +109,10 @@ public final class SlowS3 implements ProxyInterceptor {
         return counts.values().stream().reduce(S3Requests.NONE, S3Requests::plus);
     }
 
+    public Bytes bytes() {
+        return new Bytes(bytesRead.get(), bytesWritten.get());
+    }
+
     /** By the top folder of the bucket. */
     public Map<String, S3Requests> requestsByFolder() {
         return Map.copyOf(counts);
@@ -119,6 +130,10 @@ public final class SlowS3 implements ProxyInterceptor {
     private void receive(HttpServerRequest request) {
         S3Requests one = S3Requests.of(request);
         counts.merge(folderOf(request), one, S3Requests::plus);
+        request.response().endHandler(ended -> {
+            bytesRead.addAndGet(request.response().bytesWritten());
+            bytesWritten.addAndGet(request.bytesRead());
+        });
         Delays now = delays;
         if (now == Delays.NONE) {
             answer(request);

@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Report;
@@ -108,7 +109,7 @@ final class Run {
                 statements,
                 plan.patience());
         testbed.onClose(engine::close);
-        trims = new Trims(deployment.kafka.address(), timetable, logbook);
+        trims = new Trims(deployment.kafka.address(), new TableClient(context), timetable, logbook);
         testbed.onClose(trims::close);
         meter = new Meter(deployment::processes);
     }
@@ -307,10 +308,11 @@ final class Run {
                         Cuts.total(table.source(Deployment.LOG).lanes().start()),
                 "Rows that entered the row store",
                         Cuts.total(table.source(Deployment.ROWS).lanes().end()),
+                "Events that the horizon let go", Cuts.total(trims.firstNeeded()),
                 "Events that were trimmed", Cuts.total(trims.firstOffsets()),
                 "Corrections saved", rowStore.correctionsSaved()));
         return new Scorecard.Reading(
-                timetable.nowMs(), feed.acknowledged(), counts, deployment.slowS3.map(SlowS3::requests), meter.read());
+                timetable.nowMs(), feed.acknowledged(), counts, deployment.slowS3.map(SlowS3::requests), deployment.slowS3.map(SlowS3::bytes), meter.read());
     }
 
     private long published() {

@@ -1,5 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.SlowS3;
+import io.fedcat.workers.collect.Collector;
 import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Figure;
 import io.fedcat.harness.queries.Headline;
@@ -25,6 +27,10 @@ final class Scorecard {
     private static final Duration LOAD_TABLE = Duration.ofMillis(100);
     private static final Duration FRESHNESS = Duration.ofSeconds(1);
     private static final Duration PLAN = Duration.ofSeconds(1);
+
+    /** A collector's pause, and as much again for its round. */
+    private static final Duration TRIMMING = Collector.DEFAULT_EVERY.multipliedBy(2);
+
     private static final Duration LATE = Duration.ofMillis(100);
     private static final double TIMES_DUCKDB = 1.5;
     private static final double SLACK_MS = 50;
@@ -42,6 +48,7 @@ final class Scorecard {
             long events,
             Map<String, Long> counts,
             Optional<S3Requests> s3Requests,
+            Optional<SlowS3.Bytes> s3Bytes,
             Map<String, Meter.Use> use) {}
 
     private final Logbook logbook;
@@ -71,6 +78,7 @@ final class Scorecard {
                         Cuts.STAY,
                         Trims.UNTRIMMED)
                 .forEach(work -> add(work, measured, figure -> figure));
+        add(Trims.LAG, measured, figure -> figure.withP99Target(TRIMMING));
         add(Feed.LATENESS, measured, figure -> figure.withP99Target(LATE));
     }
 
@@ -104,6 +112,12 @@ final class Scorecard {
             amounts.add(new Amount("Reads from S3", (made.gets() + made.listings()) / millions, "a million events"));
             amounts.add(new Amount("Writes to S3", (made.puts() + made.deletes()) / millions, "a million events"));
             dollars = made.dollarsAMonth(seconds);
+        });
+        to.s3Bytes().ifPresent(all -> {
+            SlowS3.Bytes before = from.s3Bytes().orElseThrow();
+            String unit = "MB a million events";
+            amounts.add(new Amount("Bytes read from S3", (all.read() - before.read()) / 1e6 / millions, unit));
+            amounts.add(new Amount("Bytes written to S3", (all.written() - before.written()) / 1e6 / millions, unit));
         });
         double ofPoolsAndFront = 0;
         for (Map.Entry<String, Meter.Use> group : to.use().entrySet()) {
@@ -168,7 +182,7 @@ final class Scorecard {
                 p99Ms(measured, Stream.of(Question.Kind.values()).map(kind -> kind.title)),
                 poolCores,
                 dollars,
-                logbook.figure(Trims.UNTRIMMED, measured)
+                logbook.figure(Trims.LAG, measured)
                         .map(age -> age.maxMs() / 1000)
                         .orElse(null));
         return new Report(setup, figures, amounts, logbook.failures(), logbook.checked(), logbook.wrong(), headline);

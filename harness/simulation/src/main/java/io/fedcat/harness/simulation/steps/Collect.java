@@ -1,10 +1,11 @@
 package io.fedcat.harness.simulation.steps;
 
+import io.fedcat.workers.collect.SurveyScope;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.workers.collect.Collector;
 import java.time.Duration;
 
-/** A collector frees what it may. */
+/** A collector frees what it may. After its first round, it treats every table as a large one. */
 final class Collect implements Step {
 
     @Override
@@ -18,7 +19,7 @@ final class Collect implements Step {
         Rounds.start(world, "collector", job -> {
             // It reads the oldest version of its retention, which a rival with a later one may free meanwhile.
             job.expectDataToGo();
-            return new Collector(job.context(), Duration.ZERO);
+            return new Collector(job.context(), Duration.ZERO, new SurveyScope(Duration.ofHours(1), 0));
         });
     }
 }

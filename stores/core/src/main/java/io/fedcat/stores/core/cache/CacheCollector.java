@@ -1,5 +1,6 @@
 package io.fedcat.stores.core.cache;
 
+import io.fedcat.stores.cached.Chunk;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.stores.cached.CacheDirectory;
@@ -42,11 +43,13 @@ public final class CacheCollector {
         long holder = UNKNOWN;
     }
 
-    private final CacheDirectory directory;
+    private CacheDirectory directory;
     private final Duration grace;
     private final HeadCollector heads;
     private final Map<String, Use> uses = new HashMap<>();
     private final Set<String> indexesRead = new HashSet<>();
+    private Map<String, Chunk> listedNow = new HashMap<>();
+    private Map<String, Chunk> listedBefore = Map.of();
     private Index newest = Index.NONE;
     private long surveyedAt;
     private boolean resumed;
@@ -56,6 +59,28 @@ public final class CacheCollector {
         this.directory = directory;
         this.grace = grace;
         this.heads = new HeadCollector(directory, grace);
+    }
+
+    /** Goes on in the same directory, whose store has been opened anew. */
+    public void reopen(CacheDirectory same) {
+        directory = same;
+        heads.reopen(same);
+    }
+
+    /** How many files, indexes and heads a later pass may delete. */
+    public int unusedFiles() {
+        Set<String> inUse = newest.fileNames();
+        return heads.waiting()
+                + (int) uses.keySet().stream()
+                        .filter(name -> !name.equals(newest.name()) && !inUse.contains(name))
+                        .count();
+    }
+
+    /** What the indexes of the last two passes have listed, which includes the files of the rows that have moved meanwhile. */
+    public List<Chunk> latelyListed() {
+        Map<String, Chunk> all = new HashMap<>(listedBefore);
+        all.putAll(listedNow);
+        return List.copyOf(all.values());
     }
 
     /** Goes by the horizon alone. */
@@ -121,6 +146,8 @@ public final class CacheCollector {
 
     private long deleteUnused(Supplier<Retention> retention, Supplier<Optional<PinnedFiles>> pins) {
         heads.collect();
+        listedBefore = listedNow;
+        listedNow = new HashMap<>();
         surveyedAt = System.nanoTime();
         Map<String, Long> files = directory.listFiles();
         List<String> indexes = directory.listIndexes();
@@ -184,6 +211,7 @@ public final class CacheCollector {
 
     private void markInUse(Index index) {
         indexesRead.add(index.name());
+        index.chunks().forEach(chunk -> listedNow.put(chunk.file().name(), chunk));
         uses.put(index.name(), new Use());
         index.fileNames().forEach(name -> uses.put(name, new Use()));
     }

@@ -17,7 +17,7 @@ final class HeadCollector {
     /** The heads of one listing are gone since {@code deletedAt}. Both are by {@link System#nanoTime}. */
     private record Cleared(long listedAt, long deletedAt) {}
 
-    private final CacheDirectory directory;
+    private CacheDirectory directory;
     private final long listedForNanos;
     private final long rememberedForNanos;
     private final Deque<Cleared> cleared = new ArrayDeque<>();
@@ -31,6 +31,14 @@ final class HeadCollector {
         this.directory = directory;
         this.listedForNanos = grace.toNanos() / 4;
         this.rememberedForNanos = grace.toNanos() / 2;
+    }
+
+    void reopen(CacheDirectory same) {
+        directory = same;
+    }
+
+    int waiting() {
+        return waiting.size();
     }
 
     /** Deletes the heads that an earlier call found, and finds those for a later one. A renderer has indexed their segments by then. */

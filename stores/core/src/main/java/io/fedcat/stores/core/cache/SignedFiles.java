@@ -1,5 +1,8 @@
 package io.fedcat.stores.core.cache;
 
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.change.LaneRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.data.error.StoreException;
@@ -85,6 +88,26 @@ public final class SignedFiles {
         return SourceCover.join(sources.stream()
                 .map(source -> cover(table, source, listed, isAtHand))
                 .toList());
+    }
+
+    /**
+     * Covers records that have left a log, with files that no index may list any more.
+     *
+     * @param ranges at most one for each lane
+     */
+    public Cover formerly(Table table, Source log, List<LaneRange> ranges, List<Chunk> listed) {
+        LaneBounds now = log.lanes();
+        LaneVector.Editor start = now.start().edit(now.count());
+        LaneVector.Editor end = now.start().edit(now.count());
+        for (LaneRange range : ranges) {
+            start.set(range.lane(), range.from());
+            end.set(range.lane(), range.to());
+        }
+        Source then = log.with(new LaneBounds(start.build(), end.build(), now.revision(), now.identity()));
+        List<Chunk> signed = listed.stream()
+                .filter(chunk -> cache.directory(table).isNamedAsSigned(chunk.file()))
+                .toList();
+        return SourceCover.join(List.of(cover(table.with(then), then, signed, any -> true)));
     }
 
     /** Those of some files that are known to have no worker's voucher. It takes a name's word that a file has one, unless a signer's key may have gone. One thread at a time may call it. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.cache;
 
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.RecordFailure;
 import io.fedcat.data.error.StoreException;
@@ -34,22 +35,22 @@ public record MovingRows(FileIO io, Signers signers, List<FileField> fields) {
     /** Corrections may have outdated all of a row store's files, and one thread reads too slowly from a busy one. */
     private static final long BYTES_OF_A_ROW_STORE = 32 << 20;
 
-    private static final Executor WRITERS = new SharedThreads("hand-off-writer", 3);
+    private static final StoreThreads WRITERS = new StoreThreads("hand-off-writer", 3);
 
     public List<org.apache.iceberg.DataFile> write(List<MovingFile> files, Supplier<String> newPath) {
         boolean ofRowStore = files.stream().anyMatch(MovingFile::isOfRowStore);
         List<List<MovingFile>> slices =
                 Slices.of(files, moving -> moving.file().bytes(), ofRowStore ? BYTES_OF_A_ROW_STORE : MERGED_BYTES);
-        Executor writers = ofRowStore && slices.size() > 1 ? WRITERS : Runnable::run;
         AtomicBoolean failed = new AtomicBoolean();
-        List<CompletableFuture<Optional<org.apache.iceberg.DataFile>>> written = slices.stream()
-                .takeWhile(slice -> !failed.get())
-                .map(slice -> CompletableFuture.supplyAsync(() -> write(newPath.get(), slice), writers)
-                        .whenComplete((file, failure) -> failed.compareAndSet(false, failure != null)))
-                .toList();
-        // None may still be writing when the claim ends.
-        written.forEach(file -> file.handle((done, failure) -> true).join());
-        return written.stream().flatMap(file -> Futures.await(file).stream()).toList();
+        List<Optional<org.apache.iceberg.DataFile>> written = WRITERS.map(slices, slice -> {
+            try {
+                return failed.get() ? Optional.empty() : write(newPath.get(), slice);
+            } catch (RuntimeException e) {
+                failed.set(true);
+                throw e;
+            }
+        });
+        return written.stream().flatMap(Optional::stream).toList();
     }
 
     /** Writes one file, unless there is no row. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.metadata;
 
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.Manifest;
@@ -18,6 +19,12 @@ import org.apache.iceberg.io.FileIO;
  * file, and Iceberg builds new metadata from what it has downloaded, so a write that returned is not yet one that can be read.
  */
 public record ReadBack(FileIO io, Layout layout) {
+    private static final StoreThreads READERS = new StoreThreads("read-back", 4);
+
+    public void dataFiles(List<DataFile> files, Projection columns) {
+        READERS.forEach(files, file -> dataFile(file, columns));
+    }
+
     public void dataFile(DataFile file, Projection columns) {
         CheckedFile.check(io.newInputFile(file.location()), FileField.of(columns));
     }

@@ -1,5 +1,14 @@
 package io.fedcat.stores.iceberg.upkeep;
 
+import io.fedcat.stores.StoreThreads;
+import io.fedcat.data.util.Slices;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import java.util.Objects;
+import io.fedcat.data.error.OutOfReachException;
+import java.util.List;
+import io.fedcat.model.claim.FileToken;
+import java.util.function.Predicate;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.iceberg.io.Layout;
@@ -13,6 +22,16 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** Compares the data files that manifests name with what the store's own listing shows. One object serves one check. */
 public final class DataFileCensus {
+    /** Each may hold the entries of one manifest. */
+    static final StoreThreads READERS = new StoreThreads("manifest-reader", 8);
+
+    private static final StoreThreads ASKERS = new StoreThreads("file-census", 16);
+
+    /** More are found sooner by a listing. */
+    private static final int MOST_ASKED_FOR = 5000;
+
+    private static final int MANIFESTS_AT_ONCE = 8;
+
     private final SupportsPrefixOperations io;
     private final Layout layout;
 
@@ -27,8 +46,53 @@ public final class DataFileCensus {
         this.layout = layout;
     }
 
-    public void require(Listing manifest) {
-        manifest.bareFiles(DataFile::copyWithoutStats).forEach(this::require);
+    /** Returns how many files the manifests have. */
+    public long requireAll(List<Listing> manifests) {
+        long count = 0;
+        for (List<Listing> some : Slices.of(manifests, each -> 1, MANIFESTS_AT_ONCE)) {
+            for (List<DataFile> files : READERS.map(some, each -> each.bareFiles(DataFile::copyWithoutStats))) {
+                files.forEach(this::require);
+                count += files.size();
+            }
+        }
+        return count;
+    }
+
+    /** As {@link #requireAll}, without the manifests and the files whose tokens are old. */
+    public long requireAllBut(List<Listing> manifests, LongPredicate isOld) {
+        Predicate<String> isNew = path -> FileToken.of(path).stream().noneMatch(isOld);
+        List<DataFile> files = READERS
+                .map(
+                        manifests.stream()
+                                .filter(each -> isNew.test(each.manifest().path()))
+                                .toList(),
+                        each -> each.bareFiles(DataFile::copyWithoutStats).stream()
+                                .filter(file -> isNew.test(file.location()))
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        // The listing has the last word on any that is in doubt.
+        if (files.size() > MOST_ASKED_FOR || ASKERS.map(files, this::answersRight).contains(false)) {
+            files.forEach(this::require);
+        }
+        return manifests.stream()
+                .map(Listing::manifest)
+                .flatMap(manifest -> Stream.of(manifest.addedFilesCount(), manifest.existingFilesCount()))
+                .mapToLong(count -> Objects.requireNonNullElse(count, 1))
+                .sum();
+    }
+
+    private boolean answersRight(DataFile file) {
+        String path = layout.resolve(file.location());
+        try {
+            return !layout.isDataDirectoryAnywhere(directoryOf(path))
+                    || io.newInputFile(path).getLength() == file.fileSizeInBytes();
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            OutOfReachException.rethrowFrom(e);
+            return false;
+        }
     }
 
     /**

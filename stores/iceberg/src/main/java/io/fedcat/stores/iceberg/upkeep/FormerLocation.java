@@ -34,7 +34,8 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 public record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> names, Set<String> manifests) {
     static List<FormerLocation> namedBy(Stream<String> manifests, SupportsPrefixOperations io, Layout present) {
         Map<String, FormerLocation> byDirectory = new TreeMap<>();
-        manifests.forEach(manifest -> pathsIn(manifest, io).forEach(path -> {
+        manifests.forEach(manifest -> ManifestEntries.in(manifest, io).forEach(entry -> {
+            String path = entry.path();
             String directory = path.substring(0, path.lastIndexOf('/') + 1);
             if (!present.isOwn(path) && present.isDataDirectoryAnywhere(directory)) {
                 FormerLocation former = byDirectory.computeIfAbsent(
@@ -111,26 +112,6 @@ public record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<Str
                     name -> directory.equals("/metadata/") && FileToken.of(name).isEmpty());
             stale.forEach(name -> io.deleteFile(layout.home() + directory + name));
         }
-    }
-
-    /** With the entries of deleted files, which Iceberg's reader leaves out. */
-    private static Set<String> pathsIn(String manifest, SupportsPrefixOperations io) {
-        Set<String> paths = new HashSet<>();
-        try (InputStream in =
-                        BoundedAvroIO.forStreaming(io).newInputFile(manifest).newStream();
-                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new SelfContainedReader<>())) {
-            if (entries.getSchema().getField("data_file") != null) {
-                entries.forEach(entry -> paths.add(((GenericRecord) entry.get("data_file"))
-                        .get("file_path")
-                        .toString()));
-            }
-        } catch (IOException | RuntimeException unreadable) {
-            OutOfReachException.rethrowFrom(unreadable);
-
-            // Its writer may have died halfway, or another collector may have deleted it. What it does not name is
-            // kept.
-        }
-        return paths;
     }
 
     /** As when a store was relocated to a link to itself. */
