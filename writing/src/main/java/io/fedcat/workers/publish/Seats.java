@@ -37,8 +37,8 @@ final class Seats {
     /** The table's own pool also merges, moves and collects, so it publishes so much of what another does. */
     private static final double SHARE_OF_OWNER = 0.6;
 
-    /** With so many seats, that work alone is as much as another's share, so the owner keeps only one lane. */
-    private static final int SEATS_THAT_FREE_THE_OWNER = 3;
+    /** Beside so many others, that work alone is as much as one's share, so the owner keeps only one lane. */
+    private static final int OTHERS_THAT_FREE_THE_OWNER = 2;
 
     private final WorkerContext context;
     private final String source;
@@ -152,7 +152,8 @@ final class Seats {
 
     private Optional<Turn> take(List<Claim> pools, int lanes) {
         refusedAtNanos = System.nanoTime();
-        Optional<Turn> taken = IntStream.range(1, Math.min(lanes, MOST + 1))
+        Optional<Turn> taken = IntStream.concat(IntStream.rangeClosed(MOST + 1, 2 * MOST), IntStream.rangeClosed(1, MOST))
+                .filter(lane -> lane < lanes)
                 .filter(lane -> pools.stream().noneMatch(claim -> claim.lanes().contains(lane)))
                 .boxed()
                 .findFirst()
@@ -160,6 +161,12 @@ final class Seats {
         seat = taken.orElse(null);
         rest();
         return taken;
+    }
+
+    /** An earlier release would divide the lanes otherwise, and leave some to nobody. It sits only on the first {@link #MOST}. */
+    private static boolean freeTheOwner(List<Claim> seats, String owner) {
+        return seats.stream().filter(seat -> !seat.holder().equals(owner)).count() >= OTHERS_THAT_FREE_THE_OWNER
+                && seats.stream().allMatch(seat -> seat.lanes().runs().get(0).first() > MOST);
     }
 
     /** Neighbouring lanes, at least one, in the order of the seats. */
@@ -170,9 +177,7 @@ final class Seats {
                 .toList();
         double[] passed = new double[ordered.size() + 1];
         int own = 0;
-        double ofOwner = ordered.stream().filter(seat -> !seat.holder().equals(owner)).count() >= SEATS_THAT_FREE_THE_OWNER - 1
-                ? 0
-                : SHARE_OF_OWNER;
+        double ofOwner = freeTheOwner(seats, owner) ? 0 : SHARE_OF_OWNER;
         for (int i = 0; i < ordered.size(); i++) {
             passed[i + 1] = passed[i] + (ordered.get(i).holder().equals(owner) ? ofOwner : 1);
             own = ordered.get(i).token() == token ? i : own;
