@@ -1,6 +1,5 @@
 package io.fedcat.recovery.purge;
 
-import io.fedcat.workers.collect.SurveyScope;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.engines.splits.CutSource;
@@ -17,6 +16,7 @@ import io.fedcat.recovery.TableRecovery;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.SurveyScope;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fold.DeadShare;
@@ -84,8 +84,10 @@ public final class Purge {
                 new Corrected(catalog.rowCounts().map(RowCounts::correctedAt).orElse(0L));
         this.lanes = new LeftInLanes(context, dead, stalls);
         this.files = new LeftInFiles(dead, stalls, context.patience().dividedBy(2));
-        this.collector =
-                new Collector(context.withListener(context.listener().andThen(this::noteFailure)), Duration.ZERO, SurveyScope.whole());
+        this.collector = new Collector(
+                context.withListener(context.listener().andThen(this::noteFailure)),
+                Duration.ZERO,
+                SurveyScope.whole());
     }
 
     public Report round() {

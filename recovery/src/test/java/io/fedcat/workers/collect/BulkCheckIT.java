@@ -1,42 +1,41 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.model.table.Table;
-import io.fedcat.model.change.HandOff;
-import java.io.IOException;
-import io.fedcat.data.row.Row;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.fedcat.stores.core.cache.CacheCollector;
-import org.jspecify.annotations.Nullable;
-import io.fedcat.model.claim.LaneSet;
-import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.publish.Publisher;
-import java.util.stream.IntStream;
-import io.fedcat.workers.fixture.OnOwnCatalog;
-import io.fedcat.model.change.Destination;
-import java.util.ArrayList;
-import io.fedcat.data.row.Projection;
-import io.fedcat.data.row.RowReader;
-import io.fedcat.model.table.LaneBounds;
-import java.util.List;
-import io.fedcat.engines.splits.Split;
-import java.time.Duration;
-import io.fedcat.stores.Stores;
-import io.fedcat.workers.turn.Turn;
-import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.workers.fixture.Volumes;
-import io.fedcat.engines.splits.TableScan;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.data.row.RowReader;
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.cached.Chunk;
-import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.stores.core.cache.CacheCollector;
+import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import java.util.function.UnaryOperator;
 
 class BulkCheckIT extends OnOwnCatalog {
     private static final int RECORDS = 20_000;
@@ -47,7 +46,8 @@ class BulkCheckIT extends OnOwnCatalog {
         NULLS_A_ZERO(rows -> replaced(rows, changed(rows.get(VICTIM), 2, null))),
         REPEATS_A_NEIGHBOUR(rows -> replaced(rows, rows.get(VICTIM + 1))),
         SWAPS_TWO_ROWS_VALUES(rows -> {
-            List<Row> swapped = replaced(rows, rows.get(VICTIM).with(rows.get(VICTIM + 1).values()));
+            List<Row> swapped =
+                    replaced(rows, rows.get(VICTIM).with(rows.get(VICTIM + 1).values()));
             swapped.set(VICTIM + 1, rows.get(VICTIM + 1).with(rows.get(VICTIM).values()));
             return swapped;
         });
@@ -87,7 +87,11 @@ class BulkCheckIT extends OnOwnCatalog {
         }
         shipments.collect();
         Table table = shipments.table();
-        assertThat(shipments.stores().log(table, table.source(LOG)).keptFrom(1, false).get(0))
+        assertThat(shipments
+                        .stores()
+                        .log(table, table.source(LOG))
+                        .keptFrom(1, false)
+                        .get(0))
                 .isEqualTo(VICTIM);
     }
 
@@ -96,7 +100,8 @@ class BulkCheckIT extends OnOwnCatalog {
         publish();
         List<Chunk> cached = render();
         shipments.move(LOG, FILES);
-        assertThat(dir.resolve(LOG).toFile().renameTo(dir.resolve("away").toFile())).isTrue();
+        assertThat(dir.resolve(LOG).toFile().renameTo(dir.resolve("away").toFile()))
+                .isTrue();
 
         assertThat(inDoubt(cached)).isEmpty();
     }
@@ -112,7 +117,10 @@ class BulkCheckIT extends OnOwnCatalog {
         Table table = shipments.table();
 
         try (Stores anew = new Stores()) {
-            assertThat(anew.cache(table).signed().formerly(table, table.source(LOG), moved(table), cached).pieces())
+            assertThat(anew.cache(table)
+                            .signed()
+                            .formerly(table, table.source(LOG), moved(table), cached)
+                            .pieces())
                     .isEmpty();
         }
     }

@@ -1,25 +1,24 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.workers.fold.Folder;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.function.Consumer;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.fedcat.workers.fixture.OnOwnCatalog;
-import java.util.List;
-import java.time.Duration;
-import io.fedcat.workers.event.Listener;
-import io.fedcat.workers.fixture.Volumes;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.fold.Folder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** The rounds between two listings of all files. Every table counts as large here. */
 class LargeTableIT extends OnOwnCatalog {
@@ -36,7 +35,10 @@ class LargeTableIT extends OnOwnCatalog {
         collector.drain();
         assertThat(steps.of(Step.FAILED)).isEmpty();
 
-        Files.delete(dataFiles().stream().filter(file -> !old.contains(file)).findAny().orElseThrow());
+        Files.delete(dataFiles().stream()
+                .filter(file -> !old.contains(file))
+                .findAny()
+                .orElseThrow());
         collector.drain();
 
         assertThat(failures()).singleElement().asString().contains("collected nothing");
@@ -47,7 +49,10 @@ class LargeTableIT extends OnOwnCatalog {
         Collector collector = settledCollector();
         List<Path> old = dataFiles();
         shipments.handOff(10);
-        Path added = dataFiles().stream().filter(file -> !old.contains(file)).findAny().orElseThrow();
+        Path added = dataFiles().stream()
+                .filter(file -> !old.contains(file))
+                .findAny()
+                .orElseThrow();
         foldOnly();
         awaitHorizon();
         AtomicBoolean failsTheLog = new AtomicBoolean(true);
@@ -125,7 +130,8 @@ class LargeTableIT extends OnOwnCatalog {
     }
 
     private void rename(String from, String to) {
-        assertThat(dir.resolve(from).toFile().renameTo(dir.resolve(to).toFile())).isTrue();
+        assertThat(dir.resolve(from).toFile().renameTo(dir.resolve(to).toFile()))
+                .isTrue();
     }
 
     private List<Path> dataFiles() throws IOException {

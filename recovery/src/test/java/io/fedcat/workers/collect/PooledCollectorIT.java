@@ -1,28 +1,27 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.model.table.Table;
-import io.fedcat.model.change.DetachSource;
-import java.io.IOException;
-import java.nio.file.Files;
-import io.fedcat.model.table.MovePolicy;
-import org.junit.jupiter.api.Test;
-import java.util.Optional;
-import io.fedcat.workers.fixture.OnOwnCatalog;
-import java.util.concurrent.atomic.AtomicLong;
-import io.fedcat.model.change.SetMovePolicy;
-import io.fedcat.workers.Sleep;
-import io.fedcat.model.request.ReleasePin;
-import java.time.Duration;
-import io.fedcat.model.table.TimeSpan;
-import io.fedcat.workers.fixture.Volumes;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TimeSpan;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.fixture.Volumes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 
 /** Each wake makes a new collector, as a pool does after a long sleep. */
 class PooledCollectorIT extends OnOwnCatalog {
@@ -74,7 +73,8 @@ class PooledCollectorIT extends OnOwnCatalog {
         shipments.ingest(ROWS, 5);
         shipments.move(ROWS, FILES);
         var unused = shipments.pin("held");
-        shipments.commit(new DetachSource(shipments.name(), shipments.table().schema().id(), ROWS));
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), ROWS));
         assertThat(surveysAtAWake()).isTrue();
         assertThat(sleep.orElseThrow().horizon()).isEqualTo(shipments.table().changedAt());
         assertThat(surveysAtAWake()).isFalse();
@@ -135,7 +135,8 @@ class PooledCollectorIT extends OnOwnCatalog {
 
     private void moveEvery(String time) {
         MovePolicy move = new MovePolicy(FILES, TimeSpan.parse("1s"), TimeSpan.parse(time));
-        shipments.commit(new SetMovePolicy(shipments.name(), shipments.table().schema().id(), LOG, move));
+        shipments.commit(
+                new SetMovePolicy(shipments.name(), shipments.table().schema().id(), LOG, move));
         awaitHorizon();
     }
 

@@ -1,6 +1,5 @@
 package io.fedcat.workers.collect;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.retention.Retention;

@@ -1,8 +1,9 @@
 package io.fedcat.stores;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import java.util.Collection;
+
 /** Works on the lanes of a row store side by side. They share nothing, and each mostly waits for its database. */
 public final class EachLane {
     /** As many as a process has connections to a database. */

@@ -1,13 +1,12 @@
 package io.fedcat.stores;
 
-import java.util.Iterator;
-import io.fedcat.model.retention.Retention;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.file.Seal;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.RowReader;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
@@ -29,6 +28,7 @@ import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

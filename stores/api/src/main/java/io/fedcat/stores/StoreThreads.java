@@ -1,14 +1,15 @@
 package io.fedcat.stores;
 
+import io.fedcat.data.util.SharedThreads;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.Collection;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.concurrent.Executor;
-import io.fedcat.data.util.SharedThreads;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Threads that all tables share for one kind of work on stores. Their answers count as the caller's, so it is not taken to hang. */
 public final class StoreThreads {
     private final Executor threads;

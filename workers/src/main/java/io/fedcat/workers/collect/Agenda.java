@@ -1,21 +1,21 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.model.table.SourceKind;
-import java.util.function.LongSupplier;
-import java.util.concurrent.ThreadLocalRandom;
-import io.fedcat.model.table.Source;
-import java.util.stream.LongStream;
-import io.fedcat.model.table.LaneVector;
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import io.fedcat.workers.Sleep;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import io.fedcat.model.codec.Digest;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.table.Table;
+import io.fedcat.model.codec.Digest;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.Sleep;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a pool's collector of one table is next worth its requests. It outlasts the collector's sleeps, and one thread at a time uses it.
@@ -224,7 +224,8 @@ public final class Agenda {
     private static long positionsOf(Table table) {
         return table.sources().stream()
                 .filter(source -> source.kind() != SourceKind.FILES)
-                .mapToLong(source -> sum(source.lanes().start()) + sum(source.lanes().end()))
+                .mapToLong(source ->
+                        sum(source.lanes().start()) + sum(source.lanes().end()))
                 .sum();
     }
 

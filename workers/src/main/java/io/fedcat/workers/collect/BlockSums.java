@@ -1,22 +1,22 @@
 package io.fedcat.workers.collect;
 
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.concurrent.ThreadLocalRandom;
-import io.fedcat.data.row.BatchColumn;
-import io.fedcat.data.row.BytesColumn;
-import java.util.TreeMap;
-import io.fedcat.data.row.Values;
-import java.util.List;
-import io.fedcat.model.change.LaneRange;
-import java.util.Arrays;
-import io.fedcat.model.codec.Digest;
-import io.fedcat.data.row.NumberColumn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.BatchColumn;
+import io.fedcat.data.row.BytesColumn;
+import io.fedcat.data.row.NumberColumn;
+import io.fedcat.data.row.Values;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.codec.Digest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * For each block of some moved positions, the hashes of the source's rows less those of their copies. A hash covers the origin too, so a
@@ -103,7 +103,8 @@ final class BlockSums {
                     .filter(lane::isInDoubt)
                     .toArray();
             if (blocks.length > 0) {
-                ranges.add(lane.range.onFrom(lane.startOf(blocks[0])).upTo(lane.startOf(blocks[blocks.length - 1] + 1)));
+                ranges.add(
+                        lane.range.onFrom(lane.startOf(blocks[0])).upTo(lane.startOf(blocks[blocks.length - 1] + 1)));
             }
         }
         return ranges;
@@ -145,7 +146,9 @@ final class BlockSums {
             } else {
                 for (int row = 0; row < hashes.length; row++) {
                     Object value = column.get(row);
-                    hashes[row] = mix(hashes[row], value == null ? seed : Digest.of(Values.text(value).getBytes(UTF_8)));
+                    hashes[row] = mix(
+                            hashes[row],
+                            value == null ? seed : Digest.of(Values.text(value).getBytes(UTF_8)));
                 }
             }
         }

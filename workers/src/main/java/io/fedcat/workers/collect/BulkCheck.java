@@ -1,40 +1,40 @@
 package io.fedcat.workers.collect;
 
-import java.util.ArrayList;
-import java.util.Map;
-import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.OutOfReachException;
-import io.fedcat.model.table.Source;
 import io.fedcat.data.error.StoreException;
-import io.fedcat.data.row.Projection;
-import java.util.function.Supplier;
-import io.fedcat.model.table.LaneVector;
+import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import io.fedcat.stores.Stores;
-import java.util.Comparator;
-import java.util.HashMap;
+import io.fedcat.data.row.Projection;
 import io.fedcat.data.util.Slices;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreAnswers;
+import io.fedcat.stores.StoreThreads;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cached.Chunk;
+import io.fedcat.stores.cached.LaneRanges;
 import io.fedcat.stores.core.cache.Cover;
 import io.fedcat.stores.core.cache.TableCache;
-import java.util.List;
-import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.StoreAnswers;
-import io.fedcat.stores.cached.LaneRanges;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import io.fedcat.data.row.Batch;
-import io.fedcat.stores.cached.Chunk;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Proves the usual case quickly: a log's moved records have each one equal copy, in the newest files. It compares {@link BlockSums}, and
  * reads both sides in batches on several threads. What it cannot prove, for whatever reason, it leaves to a {@link CopySearch}.
  */
 final class BulkCheck {
-    private static final StoreThreads THREADS =
-            new StoreThreads("copy-check", Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
+    private static final StoreThreads THREADS = new StoreThreads(
+            "copy-check", Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
 
     /** Progress is noted after about so many rows. */
     private static final long ROWS_OF_A_STEP = 32_000_000;
@@ -82,7 +82,8 @@ final class BulkCheck {
             return moved;
         }
         oldestFirst.sort(Comparator.comparingLong(NewestFiles.File::token));
-        List<List<NewestFiles.File>> steps = Slices.of(oldestFirst, file -> file.data().rows(), ROWS_OF_A_STEP);
+        List<List<NewestFiles.File>> steps =
+                Slices.of(oldestFirst, file -> file.data().rows(), ROWS_OF_A_STEP);
         for (List<NewestFiles.File> step : steps.subList(0, steps.size() - 1)) {
             runAll(copiesIn(step));
             runAll(originalsUpTo(sums.copied()));
@@ -139,8 +140,7 @@ final class BulkCheck {
     private void readLog(List<LaneRange> ranges) {
         Projection columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, log));
         readOriginals(
-                ranges,
-                () -> BatchReader.concat(ranges, stores.log(table, log).prefetch(ranges, columns)));
+                ranges, () -> BatchReader.concat(ranges, stores.log(table, log).prefetch(ranges, columns)));
     }
 
     private void readOriginals(List<LaneRange> ranges, Supplier<BatchReader> open) {

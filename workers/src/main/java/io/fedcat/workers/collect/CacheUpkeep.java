@@ -1,20 +1,20 @@
 package io.fedcat.workers.collect;
 
-import java.util.List;
-import io.fedcat.stores.location.Tenancy;
-import io.fedcat.stores.cached.Chunk;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.retention.PinnedRows;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.cached.Chunk;
 import io.fedcat.stores.core.cache.CacheCollector;
 import io.fedcat.stores.core.cache.PinnedFiles;
+import io.fedcat.stores.location.Tenancy;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A collector's work on the table's cache. It may outlast the collector. */

@@ -1,6 +1,5 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.stores.FileStore;
 import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.data.disk.Disk;
@@ -16,6 +15,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
@@ -148,8 +148,7 @@ public final class Collector extends Worker {
         found.ifPresent(table -> collectLanesAndCache(table, retention, salvaged));
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
-            if (vacated.contains(source)
-                    || isLogStillRead(source, retention)) {
+            if (vacated.contains(source) || isLogStillRead(source, retention)) {
                 continue;
             }
             if (salvaged.keeps(source)
@@ -236,7 +235,8 @@ public final class Collector extends Worker {
     private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
         // A backlog of checks must not hold it up, and they read the files that it finds.
         collectCache(table, retention);
-        // The logs come before the row stores, since the search for their records needs the deleted rows that a row store is about to
+        // The logs come before the row stores, since the search for their records needs the deleted rows that a row
+        // store is about to
         // free.
         if (!salvaged.keeps(table.id(), SourceKind.LOG)) {
             copies.keepUncopiedInFormerLogs(table, retention);

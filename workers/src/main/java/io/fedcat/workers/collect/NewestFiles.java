@@ -1,23 +1,23 @@
 package io.fedcat.workers.collect;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import io.fedcat.model.table.Source;
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.OriginColumns;
 import io.fedcat.data.row.Projection;
-import java.util.ArrayDeque;
-import java.util.PriorityQueue;
-import java.util.Iterator;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.turn.ConfirmedRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import io.fedcat.data.row.OriginColumns;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.fedcat.model.change.LaneRange;
 import java.util.Deque;
-import io.fedcat.model.table.Table;
-import io.fedcat.data.file.DataFile;
-import io.fedcat.model.table.Snapshot;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a cut that may hold some origins, about the newest first. It reads no more manifests than are needed for those that are taken. */
 final class NewestFiles {

@@ -1,16 +1,17 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.model.report.Concern;
-import java.util.List;
-import io.fedcat.model.retention.Retention;
-import io.fedcat.workers.Sleep;
-import java.util.Optional;
-import io.fedcat.model.table.Table;
-import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.Worker;
-import io.fedcat.workers.turn.TableClient;
-import io.fedcat.stores.core.cache.TableCache;
 import static io.fedcat.client.Blocking.await;
+
+import io.fedcat.model.report.Concern;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.core.cache.TableCache;
+import io.fedcat.workers.Sleep;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.TableClient;
+import java.util.List;
+import java.util.Optional;
 
 /** A pool's collector. Most of its rounds only ask the catalog, and it opens the stores when its {@link Agenda} says so. */
 public final class PooledCollector extends Worker {
@@ -45,12 +46,14 @@ public final class PooledCollector extends Worker {
             if (collector.round()) {
                 return true;
             }
-            if (collector.outcome() == Collector.Outcome.UNFINISHED || !concerns().isEmpty()) {
+            if (collector.outcome() == Collector.Outcome.UNFINISHED
+                    || !concerns().isEmpty()) {
                 // What is withheld or kept ends by an operator's word in a store, of which the catalog shows nothing.
                 return false;
             }
             isUnfinished = false;
-            agenda.noteRound(table, collector.outcome() == Collector.Outcome.PAUSED ? 0 : horizon, agenda.cache.unusedFiles());
+            agenda.noteRound(
+                    table, collector.outcome() == Collector.Outcome.PAUSED ? 0 : horizon, agenda.cache.unusedFiles());
         }
         if (!isBusy) {
             agenda.cache.rest();
@@ -76,7 +79,12 @@ public final class PooledCollector extends Worker {
             return false;
         }
         boolean isFilling = TableCache.homeOf(table)
-                .filter(home -> context.stores().files(table, home).cache().listIndexes().size() >= MANY_INDEXES)
+                .filter(home -> context.stores()
+                                .files(table, home)
+                                .cache()
+                                .listIndexes()
+                                .size()
+                        >= MANY_INDEXES)
                 .isPresent();
         agenda.noteLookAtCache(table);
         return isFilling;

@@ -52,17 +52,13 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
                         table,
                         table.sources(),
                         source -> ConfirmedRows.requireRevisionsShown(context, table, source))
-                && passesEach(
-                        context,
-                        table,
-                        table.sources(),
-                        source -> {
-                            if (files.contains(source)) {
-                                scope.requireFiles(context.stores().files(table, source), source);
-                            } else {
-                                context.stores().requireSound(table, source);
-                            }
-                        });
+                && passesEach(context, table, table.sources(), source -> {
+                    if (files.contains(source)) {
+                        scope.requireFiles(context.stores().files(table, source), source);
+                    } else {
+                        context.stores().requireSound(table, source);
+                    }
+                });
         return passed ? Optional.of(new Survey(context, table, lastToken, Map.copyOf(rowsInFiles))) : Optional.empty();
     }
 

@@ -1,21 +1,21 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
-import java.util.function.LongPredicate;
-import java.util.Map;
-import io.fedcat.workers.turn.ConfirmedRows;
-import java.util.stream.Stream;
-import io.fedcat.model.table.Source;
 import io.fedcat.stores.location.Tenancy;
-import java.util.Objects;
+import io.fedcat.workers.turn.ConfirmedRows;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import io.fedcat.model.retention.Retention;
-import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.HashMap;
-import io.fedcat.model.table.Snapshot;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Which of a large table's files a round looks at. What it frees was let go since the last round that freed all it could. So it relies
@@ -95,10 +95,12 @@ public final class SurveyScope {
     /** All that the retention lets go has been freed. */
     void settle(Table table, Retention retention) {
         for (Source files : ConfirmedRows.ownFileStores(table)) {
-            // Each commit after the horizon has left a manifest or a snapshot with its token, or that token is still live.
+            // Each commit after the horizon has left a manifest or a snapshot with its token, or that token is still
+            // live.
             long first = Tenancy.of(table, files).retainedBy(retention).stream()
                     .flatMap(store -> Stream.concat(
-                            store.manifests().stream(), store.snapshots().stream().map(Snapshot::metadata)))
+                            store.manifests().stream(),
+                            store.snapshots().stream().map(Snapshot::metadata)))
                     .mapToLong(Snapshot::tokenIn)
                     .min()
                     .orElse(0);

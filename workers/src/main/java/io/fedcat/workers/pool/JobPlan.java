@@ -1,8 +1,5 @@
 package io.fedcat.workers.pool;
 
-import io.fedcat.workers.fold.FoldPace;
-import io.fedcat.workers.collect.PooledCollector;
-import io.fedcat.workers.collect.Agenda;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -11,7 +8,9 @@ import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.Agenda;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.PooledCollector;
 import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.fold.FoldPace;
 import io.fedcat.workers.fold.Folder;

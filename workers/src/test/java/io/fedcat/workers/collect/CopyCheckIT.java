@@ -50,7 +50,8 @@ class CopyCheckIT extends OnOneTable {
                 SourceKind.ROWS,
                 before.source(ROWS).location());
 
-        new CopyCheck(shipments.context("collector"), List::of).keepUncopied(shipments.table(), withoutBounds, store, retention);
+        new CopyCheck(shipments.context("collector"), List::of)
+                .keepUncopied(shipments.table(), withoutBounds, store, retention);
 
         assertThat(store.kept()).hasSize(lacksOne ? 1 : 0);
     }

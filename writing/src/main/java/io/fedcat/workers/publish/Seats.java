@@ -152,7 +152,8 @@ final class Seats {
 
     private Optional<Turn> take(List<Claim> pools, int lanes) {
         refusedAtNanos = System.nanoTime();
-        Optional<Turn> taken = IntStream.concat(IntStream.rangeClosed(MOST + 1, 2 * MOST), IntStream.rangeClosed(1, MOST))
+        Optional<Turn> taken = IntStream.concat(
+                        IntStream.rangeClosed(MOST + 1, 2 * MOST), IntStream.rangeClosed(1, MOST))
                 .filter(lane -> lane < lanes)
                 .filter(lane -> pools.stream().noneMatch(claim -> claim.lanes().contains(lane)))
                 .boxed()

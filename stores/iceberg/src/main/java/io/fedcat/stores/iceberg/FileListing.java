@@ -1,7 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import java.util.Iterator;
-import java.util.Comparator;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
@@ -15,7 +13,9 @@ import io.fedcat.stores.iceberg.metadata.Ranges;
 import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
 import io.fedcat.stores.parquet.FileField;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

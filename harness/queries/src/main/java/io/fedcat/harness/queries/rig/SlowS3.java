@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries.rig;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.fedcat.local.net.Port;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 

@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries.tidewater;
 
-import io.fedcat.workers.turn.TableClient;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Report;
@@ -21,6 +20,7 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Trimming;
+import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -312,7 +312,12 @@ final class Run {
                 "Events that were trimmed", Cuts.total(trims.firstOffsets()),
                 "Corrections saved", rowStore.correctionsSaved()));
         return new Scorecard.Reading(
-                timetable.nowMs(), feed.acknowledged(), counts, deployment.slowS3.map(SlowS3::requests), deployment.slowS3.map(SlowS3::bytes), meter.read());
+                timetable.nowMs(),
+                feed.acknowledged(),
+                counts,
+                deployment.slowS3.map(SlowS3::requests),
+                deployment.slowS3.map(SlowS3::bytes),
+                meter.read());
     }
 
     private long published() {

@@ -1,7 +1,5 @@
 package io.fedcat.harness.queries.tidewater;
 
-import io.fedcat.harness.queries.rig.SlowS3;
-import io.fedcat.workers.collect.Collector;
 import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Figure;
 import io.fedcat.harness.queries.Headline;
@@ -10,6 +8,8 @@ import io.fedcat.harness.queries.rig.Logbook;
 import io.fedcat.harness.queries.rig.Logbook.Window;
 import io.fedcat.harness.queries.rig.Meter;
 import io.fedcat.harness.queries.rig.S3Requests;
+import io.fedcat.harness.queries.rig.SlowS3;
+import io.fedcat.workers.collect.Collector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

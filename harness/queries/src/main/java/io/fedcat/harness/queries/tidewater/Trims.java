@@ -1,12 +1,12 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.workers.turn.TableClient;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.fedcat.model.retention.Retention;
-import io.fedcat.workers.turn.TableClient;
-import io.fedcat.harness.queries.rig.Logbook;
-import io.fedcat.model.table.LaneVector;
-import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,7 +66,11 @@ final class Trims implements AutoCloseable {
         LaneVector first = firstOffsets();
         overdue.removeIf(earlier -> first.hasReached(earlier.below()));
         logbook.note(UNTRIMMED, nowMs, timetable.ageOfOldest(first));
-        logbook.note(LAG, nowMs, Duration.ofMillis(overdue.isEmpty() ? 0 : nowMs - overdue.element().atMs()));
+        logbook.note(
+                LAG,
+                nowMs,
+                Duration.ofMillis(
+                        overdue.isEmpty() ? 0 : nowMs - overdue.element().atMs()));
     }
 
     @Override

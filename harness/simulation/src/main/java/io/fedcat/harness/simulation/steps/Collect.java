@@ -1,8 +1,8 @@
 package io.fedcat.harness.simulation.steps;
 
-import io.fedcat.workers.collect.SurveyScope;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.SurveyScope;
 import java.time.Duration;
 
 /** A collector frees what it may. After its first round, it treats every table as a large one. */

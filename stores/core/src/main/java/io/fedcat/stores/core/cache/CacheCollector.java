@@ -1,9 +1,9 @@
 package io.fedcat.stores.core.cache;
 
-import io.fedcat.stores.cached.Chunk;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.stores.cached.CacheDirectory;
+import io.fedcat.stores.cached.Chunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,5 @@
 package io.fedcat.stores.core.cache;
 
-import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.LaneBounds;
-import io.fedcat.model.change.LaneRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.data.error.StoreException;
@@ -10,6 +7,9 @@ import io.fedcat.data.row.Projection;
 import io.fedcat.data.util.Futures;
 import io.fedcat.data.util.SharedThreads;
 import io.fedcat.data.util.Slices;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;

@@ -1,13 +1,11 @@
 package io.fedcat.stores.iceberg.cache;
 
-import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.RecordFailure;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.BatchReader;
-import io.fedcat.data.util.Futures;
-import io.fedcat.data.util.SharedThreads;
 import io.fedcat.data.util.Slices;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.cached.DamagedCacheException;
 import io.fedcat.stores.cached.MovingFile;
@@ -18,8 +16,6 @@ import io.fedcat.stores.parquet.FileField;
 import io.fedcat.stores.parquet.SignedFile;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;

@@ -1,10 +1,10 @@
 package io.fedcat.stores.iceberg.metadata;
 
-import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.parquet.CheckedFile;
 import io.fedcat.stores.parquet.FileField;

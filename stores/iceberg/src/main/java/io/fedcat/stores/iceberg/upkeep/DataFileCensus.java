@@ -1,22 +1,22 @@
 package io.fedcat.stores.iceberg.upkeep;
 
-import io.fedcat.stores.StoreThreads;
-import io.fedcat.data.util.Slices;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
-import java.util.Objects;
-import io.fedcat.data.error.OutOfReachException;
-import java.util.List;
-import io.fedcat.model.claim.FileToken;
-import java.util.function.Predicate;
 import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
+import io.fedcat.data.util.Slices;
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
@@ -73,7 +73,8 @@ public final class DataFileCensus {
                 .flatMap(List::stream)
                 .toList();
         // The listing has the last word on any that is in doubt.
-        if (files.size() > MOST_ASKED_FOR || ASKERS.map(files, this::answersRight).contains(false)) {
+        if (files.size() > MOST_ASKED_FOR
+                || ASKERS.map(files, this::answersRight).contains(false)) {
             files.forEach(this::require);
         }
         return manifests.stream()

@@ -1,15 +1,10 @@
 package io.fedcat.stores.iceberg.upkeep;
 
 import io.fedcat.data.error.MissingDataException;
-import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.iceberg.io.EmptyFile;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.location.Location;
-import io.fedcat.stores.parquet.bounded.BoundedAvroIO;
-import io.fedcat.stores.parquet.bounded.SelfContainedReader;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +14,6 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 

@@ -1,15 +1,16 @@
 package io.fedcat.stores.iceberg.upkeep;
 
+import io.fedcat.data.error.OutOfReachException;
+import io.fedcat.stores.parquet.bounded.BoundedAvroIO;
+import io.fedcat.stores.parquet.bounded.SelfContainedReader;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import io.fedcat.data.error.OutOfReachException;
-import java.io.IOException;
-import org.apache.iceberg.io.FileIO;
-import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.file.DataFileStream;
-import java.io.InputStream;
-import io.fedcat.stores.parquet.bounded.SelfContainedReader;
-import io.fedcat.stores.parquet.bounded.BoundedAvroIO;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.io.FileIO;
+
 /** Reads any Avro file of a store as a manifest that nothing points to, and so with no count to check it against. */
 final class ManifestEntries {
     private static final Integer DELETED = 2;

@@ -1,27 +1,19 @@
 package io.fedcat.stores.iceberg.upkeep;
 
-import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.util.Slices;
-import org.jspecify.annotations.Nullable;
-import io.fedcat.stores.location.Location;
 import io.fedcat.model.claim.FileToken;
-import io.fedcat.model.retention.Retention;
-import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.iceberg.cache.IcebergCache;
 import io.fedcat.stores.iceberg.io.Layout;
-import io.fedcat.stores.iceberg.metadata.DeadEnd;
-import io.fedcat.stores.iceberg.metadata.Listing;
-import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
+import io.fedcat.stores.location.Location;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass of the collector. A file of the table's is an orphan if its token has ended and no retained version leads to

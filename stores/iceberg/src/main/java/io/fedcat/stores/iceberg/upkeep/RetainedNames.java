@@ -1,30 +1,30 @@
 package io.fedcat.stores.iceberg.upkeep;
 
-import java.util.Collection;
-import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
-import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
-import io.fedcat.model.codec.Digest;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.List;
-import java.util.function.Supplier;
-import io.fedcat.model.retention.Retention;
-import java.util.function.Function;
-import io.fedcat.stores.iceberg.metadata.DeadEnd;
-import java.util.Set;
-import java.util.HashMap;
-import io.fedcat.stores.iceberg.io.Layout;
-import io.fedcat.stores.iceberg.metadata.Listing;
-import org.apache.iceberg.io.FileIO;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.apache.iceberg.DataFile;
+import io.fedcat.model.codec.Digest;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.iceberg.io.Layout;
+import io.fedcat.stores.iceberg.metadata.DeadEnd;
+import io.fedcat.stores.iceberg.metadata.Listing;
+import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.io.FileIO;
 
 /**
  * The names of all the files that some retained versions lead to. Snapshots and manifests never change, so the next pass reads only the
@@ -33,7 +33,7 @@ import java.util.function.LongConsumer;
 public final class RetainedNames {
     public static final RetainedNames NONE = new RetainedNames(Map.of(), Map.of(), new long[0]);
 
-    private record OfSnapshot(long[] own, List<Listing> manifests) {}
+    private record OfSnapshot(List<String> own, List<Listing> manifests) {}
 
     private final Map<Snapshot, OfSnapshot> snapshots;
     private final Map<String, long[]> manifests;
@@ -63,7 +63,10 @@ public final class RetainedNames {
                 .forEach(path -> listings.put(path, () -> Listing.loose(io, path, Layout.rowsOf(path))));
         return new RetainedNames(
                 nextSnapshots,
-                updated(manifests, listings.keySet(), path -> read(Objects.requireNonNull(listings.get(path)).get())),
+                updated(
+                        manifests,
+                        listings.keySet(),
+                        path -> read(Objects.requireNonNull(listings.get(path)).get())),
                 hashes(retained.stream()
                         .flatMap(store -> store.deadFiles().stream())
                         .flatMap(path -> Stream.of(path, path + IcebergDeadFiles.TWIN))));
@@ -75,7 +78,7 @@ public final class RetainedNames {
     }
 
     void forEach(LongConsumer action) {
-        Stream.of(Stream.of(deadFiles), snapshots.values().stream().map(OfSnapshot::own), manifests.values().stream())
+        Stream.of(Stream.of(deadFiles), snapshots.values().stream().map(snapshot -> hashes(snapshot.own().stream())), manifests.values().stream())
                 .flatMap(some -> some)
                 .forEach(hashes -> Arrays.stream(hashes).forEach(action));
     }
@@ -94,7 +97,7 @@ public final class RetainedNames {
         List<String> own = new ArrayList<>(List.of(pointer.metadata()));
         DeadEnd.listOf(stored.table()).ifPresent(own::add);
         Optional.ofNullable(stored.snapshot().manifestListLocation()).ifPresent(own::add);
-        return new OfSnapshot(hashes(own.stream()), stored.listings());
+        return new OfSnapshot(own, stored.listings());
     }
 
     private static long[] read(Listing listing) {
