@@ -78,7 +78,10 @@ public final class RetainedNames {
     }
 
     void forEach(LongConsumer action) {
-        Stream.of(Stream.of(deadFiles), snapshots.values().stream().map(snapshot -> hashes(snapshot.own().stream())), manifests.values().stream())
+        Stream.of(
+                        Stream.of(deadFiles),
+                        snapshots.values().stream().map(snapshot -> hashes(snapshot.own().stream())),
+                        manifests.values().stream())
                 .flatMap(some -> some)
                 .forEach(hashes -> Arrays.stream(hashes).forEach(action));
     }
