@@ -17,8 +17,9 @@ final class NoDeletes {
     /** @param encoding is applied to the file that Iceberg writes to */
     static ExportedManifest in(IcebergStore store, long schemaId, UnaryOperator<OutputFile> encoding, Uploads uploads)
             throws IOException {
-        long length =
-                write("draft.avro", schemaId, encoding, bytes -> bytes.length).manifest().length();
+        long length = write("draft.avro", schemaId, encoding, bytes -> bytes.length)
+                .manifest()
+                .length();
         // Another release, or another encoding, may give it another length.
         String path = store.icebergCache().renumbered(schemaId, "no-deletes-%s.avro".formatted(length));
         return write(path, schemaId, encoding, bytes -> {
