@@ -206,6 +206,11 @@ public interface LogStore extends LaneStore {
         return tail(published, lanes, mostBytes);
     }
 
+    /** As {@link #tail} for all lanes and with no request, if a watch has found all their new records, and no new lane. */
+    default Optional<LogTail> tailOf(LogWatch.Finding finding, LaneBounds published) {
+        return Optional.empty();
+    }
+
     /** The ends that {@link #checkGrownLanes} would give, for a publisher whose {@linkplain #tail tails} do the checking. */
     default LaneVector endsOfAll(LaneBounds published) {
         return checkGrownLanes(published).end();

@@ -25,8 +25,24 @@ public interface LogWatch extends AutoCloseable {
         void on(News news);
     }
 
-    /** Notes the bounds that a cut or a saved commit shows. Old ones cause a needless wake. */
-    void published(LaneBounds bounds);
+    /** What a watch has for a publisher. Any other than these two is for {@link LogStore#tailOf}. */
+    interface Finding {
+        /** The log is as it was published. */
+        Finding NOTHING = new Finding() {};
+
+        /** The publisher must ask the log itself. */
+        Finding UNKNOWN = new Finding() {};
+    }
+
+    /** Notes the bounds that the table has at a version, unless it knows later ones. Without that, wakes go on. */
+    void published(LaneBounds bounds, long version);
+
+    /** Hands over what it has found since the publisher's last round. It finds nothing more until {@link #endRound}, or for a second. */
+    default Finding beginRound() {
+        return Finding.UNKNOWN;
+    }
+
+    default void endRound() {}
 
     /** The log's ends at the last look. It is empty before the first, and while the log cannot be seen. */
     Optional<LaneVector> ends();

@@ -62,7 +62,7 @@ record JobPlan(
         for (Source source : table.sources()) {
             String name = source.name();
             if (source.kind() == SourceKind.LOG) {
-                plans.add(publisher(source));
+                plans.add(publisher(source, tables));
             } else if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
                 FoldPace pace = new FoldPace(name);
                 plans.add(new JobPlan(
@@ -120,11 +120,11 @@ record JobPlan(
     static List<JobPlan> ofPublishers(Table table) {
         return table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
-                .map(JobPlan::publisher)
+                .map(log -> publisher(log, 1))
                 .toList();
     }
 
-    private static JobPlan publisher(Source log) {
+    private static JobPlan publisher(Source log, int tables) {
         String name = log.name();
         return new JobPlan(
                 "publisher of '" + name + "'",
@@ -133,7 +133,8 @@ record JobPlan(
                 context -> new Publisher(
                         context.withClaimTtl(PoolOptions.leavingTimeToStart(context.claimTtl())),
                         name,
-                        Publisher.DEFAULT_EVERY));
+                        Publisher.DEFAULT_EVERY),
+                cut -> Publisher.firstSleep(cut.source(name), tables));
     }
 
     /** All that a dropped table still needs. */

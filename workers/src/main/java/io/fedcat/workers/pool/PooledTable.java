@@ -178,7 +178,7 @@ final class PooledTable implements Job.Owner {
     void see(Table table, long askedAtNanos) {
         changedAt = table.changedAt();
         for (WatchedLog log : logs) {
-            log.see(table.source(log.name()));
+            log.see(table.source(log.name()), table.changedAt());
         }
         for (Started each : started) {
             Job.Nap nap = each.job.nap();
@@ -303,7 +303,7 @@ final class PooledTable implements Job.Owner {
                         .findAny()
                         .orElseGet(() -> new WatchedLog(context.stores(), table, source, news -> hear(name, news)));
                 former.remove(log);
-                log.see(source);
+                log.see(source, table.changedAt());
                 now.add(log);
             }
         }

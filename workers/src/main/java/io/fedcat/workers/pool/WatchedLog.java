@@ -42,11 +42,9 @@ final class WatchedLog implements AutoCloseable {
         return log.name().equals(name) && log.location().equals(location);
     }
 
-    void see(Source log) {
-        if (!log.lanes().equals(published)) {
-            published = log.lanes();
-            watch.published(published);
-        }
+    void see(Source log, long version) {
+        published = log.lanes();
+        watch.published(published, version);
     }
 
     /** @param troubled whether the watch has told of a change since the last look */

@@ -5,6 +5,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.Block;
 import java.util.Objects;
@@ -36,6 +37,11 @@ final class Intake implements AutoCloseable {
     /** Notes how many positions wait. */
     void expect(long positions) {
         expectedPositions = positions;
+    }
+
+    /** For records that have been fetched already. */
+    NewRecords of(LogTail seen, Table table, Decoding.@Nullable Screen screen) {
+        return NewRecords.of(storeOf(table), seen, table, table.source(block.source()), screen);
     }
 
     NewRecords next(Table table, Decoding.@Nullable Screen screen) {

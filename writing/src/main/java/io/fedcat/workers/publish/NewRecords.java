@@ -57,12 +57,21 @@ record NewRecords(
             LogStore store, Table table, Block block, int fetches, Executor threads, Decoding.@Nullable Screen screen) {
         List<Integer> lanes = block.lanes().boxed().toList();
         List<BatchMemory> memory = sharesFor(Math.min(fetches, lanes.size()));
-        List<List<Integer>> groups =
-                inGroups(lanes, table.source(block.source()).lanes(), memory.size());
+        Source log = table.source(block.source());
+        List<List<Integer>> groups = inGroups(lanes, log.lanes(), memory.size());
         try {
             List<CompletableFuture<NewRecords>> started = IntStream.range(0, groups.size())
                     .mapToObj(i -> CompletableFuture.supplyAsync(
-                            () -> of(store, table, table.source(block.source()), groups.get(i), memory.get(i), screen),
+                            () -> of(
+                                    store,
+                                    store.tail(
+                                            log.lanes(),
+                                            groups.get(i),
+                                            memory.get(i).bytes()),
+                                    table,
+                                    log,
+                                    memory.get(i),
+                                    screen),
                             i < groups.size() - 1 ? threads : Runnable::run))
                     .toList();
             // All end before their memory is given back.
@@ -83,6 +92,17 @@ record NewRecords(
                     parts.stream().flatMap(part -> part.stopped.stream()).toList());
         } catch (RuntimeException e) {
             memory.forEach(BatchMemory::close);
+            throw e;
+        }
+    }
+
+    /** Of a tail that has been fetched already. */
+    static NewRecords of(LogStore store, LogTail tail, Table table, Source log, Decoding.@Nullable Screen screen) {
+        BatchMemory memory = sharesFor(1).get(0);
+        try {
+            return of(store, tail, table, log, memory, screen);
+        } catch (RuntimeException e) {
+            memory.close();
             throw e;
         }
     }
@@ -122,14 +142,13 @@ record NewRecords(
 
     private static NewRecords of(
             LogStore store,
+            LogTail fetched,
             Table table,
             Source log,
-            List<Integer> lanes,
             BatchMemory memory,
             Decoding.@Nullable Screen screen) {
         List<StoreException> stopped = new ArrayList<>();
-        LogTail tail =
-                NewFieldScreen.apply(store, store.tail(log.lanes(), lanes, memory.bytes()), table, log, stopped::add);
+        LogTail tail = NewFieldScreen.apply(store, fetched, table, log, stopped::add);
         List<DecodedRange> decoded;
         try {
             decoded = Decoding.of(
@@ -152,6 +171,6 @@ record NewRecords(
         List<LaneRange> grown = tail.grown().stream()
                 .filter(range -> screen == null || !screen.stopped().containsKey(range.lane()))
                 .toList();
-        return new NewRecords(tail.identity(), grown, decoded, tail.left(), List.of(), stopped);
+        return new NewRecords(tail.identity(), grown, decoded, tail.left(), List.of(memory), stopped);
     }
 }

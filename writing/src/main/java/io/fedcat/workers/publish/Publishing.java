@@ -1,50 +1,32 @@
 package io.fedcat.workers.publish;
 
-import io.fedcat.data.error.StoreException;
-import io.fedcat.data.util.Futures;
 import io.fedcat.model.FormatLevel;
-import io.fedcat.model.change.AddFields;
-import io.fedcat.model.change.AddLanes;
-import io.fedcat.model.change.Change;
-import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.error.Problem;
-import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
 import io.fedcat.stores.core.cache.Block;
 import io.fedcat.stores.core.cache.TableCache;
-import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.bad.SettingAside;
-import io.fedcat.workers.event.Step;
+import io.fedcat.workers.publish.Way.Progress;
+import io.fedcat.workers.publish.Way.Result;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A publisher's work under one claim, on one block of lanes. While those are busy, it first decodes their new records and writes
- * them to the cache, as {@link Segments}.
+ * A publisher's work under one claim, on one block of lanes. Each round learns how the log has grown, and picks the {@link Way} to publish
+ * that. While the lanes are busy, their new records are first written to the cache, as {@link Segments}.
  */
 final class Publishing implements AutoCloseable {
-    private static final Set<ErrorCode> LASTING_REFUSALS = Set.of(ErrorCode.SOURCE_EXISTS, ErrorCode.WRONG_LOG);
-
     /** A block stays busy for so long after its last large round, and the log is asked for new lanes this often meanwhile. */
     private static final Duration BUSY_FOR = Duration.ofSeconds(2);
 
@@ -57,55 +39,39 @@ final class Publishing implements AutoCloseable {
     /** A log's first records are published without segments if they are fewer. */
     private static final long LEAST_FIRST_BACKLOG = 16_384;
 
-    enum Result {
-        PUBLISHED,
-        LANES_ADDED,
-        /** The schema changed under an edit. The turn goes on, since a new one may take longer to begin than the next change to come. */
-        OVERTAKEN,
-        REFUSED
-    }
+    /** What outlasts a claim. */
+    record Means(Segments segments, Resolver resolver, Vigil vigil, Consumer<Source> onBusyRound) {}
 
     private final WorkerContext context;
     private final String source;
     private final Turn turn;
     private final Optional<LaneSet> share;
-    private final Consumer<Source> onBusyRound;
+    private final Means means;
     private final Block block;
-    private final Intake intake;
-    private final Segments segments;
-    private final Screening screening;
-    private final Resolver resolver;
+    private final Commits commits;
+    private final PlainWay plain;
+    private final DecodedWay decoded;
+    private final KeyedWay keyed;
     private boolean joined;
-    private boolean unscreened;
-    private boolean overtaken;
     private boolean busy;
     private boolean behind;
     private long largeAtNanos;
     private long checkedAtNanos;
 
-    /**
-     * @param share the turn's lanes, unless it is for all of them
-     * @param onBusyRound is shown the log in each round that may write segments
-     */
-    Publishing(
-            WorkerContext context,
-            String source,
-            Turn turn,
-            Optional<LaneSet> share,
-            Segments segments,
-            Resolver resolver,
-            Consumer<Source> onBusyRound) {
+    /** @param share the turn's lanes, unless it is for all of them */
+    Publishing(WorkerContext context, String source, Turn turn, Optional<LaneSet> share, Means means) {
         LaneSet.Run lanes = turn.lanes().runs().get(0);
+        Screening screening = new Screening(context, source, turn.token());
         this.context = context;
         this.source = source;
         this.turn = turn;
         this.share = share;
-        this.onBusyRound = onBusyRound;
+        this.means = means;
         this.block = new Block(source, lanes.first(), lanes.last());
-        this.intake = new Intake(context.stores(), block);
-        this.segments = segments;
-        this.screening = new Screening(context, source, turn.token());
-        this.resolver = resolver;
+        this.commits = new Commits(turn, source);
+        this.plain = new PlainWay(commits);
+        this.decoded = new DecodedWay(context, commits, block, means.segments, screening);
+        this.keyed = new KeyedWay(means.resolver, turn, screening, block);
     }
 
     long token() {
@@ -125,127 +91,124 @@ final class Publishing implements AutoCloseable {
         return behind;
     }
 
-    /** Whether records wait that only further rounds will publish, since each must be decoded first. */
-    boolean hasMoreToScreen() {
-        return unscreened;
-    }
-
-    Result round() {
-        unscreened = false;
-        overtaken = false;
+    Progress round() {
         turn.resume();
-        Result result;
+        Progress progress;
         try {
-            result = publish(turn.table());
+            progress = publish(turn.table());
         } catch (NewFieldScreen.ColumnsNeeded needed) {
-            result = addColumns(needed.change);
+            commits.addColumns(needed.change);
+            progress = Progress.of(Result.OVERTAKEN);
         }
         turn.rest();
-        if (result == Result.REFUSED && overtaken) {
-            intake.close();
-            return Result.OVERTAKEN;
+        if (progress.result() == Result.OVERTAKEN) {
+            decoded.dropWhatWasReadAhead();
         }
-        return result;
+        return progress;
     }
 
     @Override
     public void close() {
-        intake.close();
+        decoded.dropWhatWasReadAhead();
         turn.close();
     }
 
-    private Result publish(Table table) {
+    private Progress publish(Table table) {
         Source log = table.source(source);
-        tellWatch(table, List.of());
+        means.vigil.noteCut(table, log);
         int lanes = log.lanes().count();
         if (share.isPresent() ? block.last() >= lanes : block.last() != lanes - 1) {
-            return Result.LANES_ADDED;
+            return Progress.of(Result.LANES_ADDED);
         }
-        boolean firstRound = !joined;
-        if (firstRound) {
-            // Once is enough: a claim covers no lane, and no source, that came after it.
+        // Once is enough: a claim covers no lane, and no source, that came after it.
+        boolean isNew = !joined && !means.vigil.hasChecked(table);
+        if (isNew) {
             Joining.join(context, table, log);
-            joined = true;
         }
+        joined = true;
         if (!table.keyed()) {
-            resolver.forget();
+            means.resolver.forget();
         }
+        LogStore store = context.stores().log(table, log);
+        if (staysBusy(table, log, store)) {
+            return publishBy(table.keyed() ? keyed : decoded, table, Growth.UNCHECKED);
+        }
+        Optional<LogTail> seen = isNew || share.isPresent() ? Optional.empty() : means.vigil.tail(store, log);
+        Growth growth = seen.map(Growth::of)
+                .orElseGet(() -> Growth.of(
+                        block, log.lanes(), isNew ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes())));
+        if (isNew) {
+            means.vigil.noteChecked(table);
+        }
+        return publish(table, log, growth);
+    }
+
+    /** Whether the last rounds were large, so that this one can fetch without a check. */
+    private boolean staysBusy(Table table, Source log, LogStore store) {
         long now = System.nanoTime();
         busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
-        LogStore store = context.stores().log(table, log);
-        if (busy
-                && now - checkedAtNanos >= BUSY_FOR.toNanos()
-                && isWithinReach(table, log, store.endsOfAll(log.lanes()))) {
-            checkedAtNanos = now;
-        }
         if (busy && now - checkedAtNanos < BUSY_FOR.toNanos()) {
-            return decodeAndPublish(table) ? Result.PUBLISHED : Result.REFUSED;
+            return true;
         }
         checkedAtNanos = now;
-        LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
-        int added = ends.end().size() - lanes;
+        return busy && isWithinReach(table, log, store.endsOfAll(log.lanes()));
+    }
+
+    private Progress publish(Table table, Source log, Growth growth) {
+        int added = growth.addedLanes();
         // A new lane may have older records of a key than the others.
         if (added > 0 && table.keyed() && triesToAddLanes(table, added)) {
-            return Result.LANES_ADDED;
+            return Progress.of(Result.LANES_ADDED);
         }
-        List<LaneRange> ranges = grown(log.lanes(), ends);
-        long records = positions(ranges);
-        if (log.lanes().identity() == null
-                && ends.identity() != null
-                && !NewFieldScreen.isNeeded(store, table, log)
-                && isBacklogToDecode(table, log, ranges)) {
+        long records = growth.positions();
+        if (log.lanes().identity() == null && growth.identity() != null && isBacklogToDecode(table, records)) {
             // Segments name the identity, so one lane goes first to record that.
-            LaneRange shortest = Collections.min(ranges, Comparator.comparingLong(LaneRange::length));
-            return commit(table, List.of(shortest), ends.identity(), Optional.empty())
+            LaneRange shortest = Collections.min(growth.ranges(), Comparator.comparingLong(LaneRange::length));
+            return commits.publish(table, List.of(shortest), growth.identity(), Optional.empty())
                     ? publish(turn.table())
-                    : Result.REFUSED;
+                    : Progress.of(Result.REFUSED);
         }
         busy = decodes(table, log, records)
                 && (busy
-                        || (context.segmenting().writes(records)
+                        || (context.segmenting().writes(means.vigil.inUsualRound(records))
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
-        intake.close();
-        intake.expect(records);
-        boolean saved = (busy
-                        || (table.keyed() && !ranges.isEmpty())
-                        || ((log.setsAside() || NewFieldScreen.isNeeded(store, table, log)) && records > 0))
-                ? decodeAndPublish(table)
-                : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
-        if (added == 0) {
-            return saved ? Result.PUBLISHED : Result.REFUSED;
-        }
-        return addLanes(table, added) ? Result.LANES_ADDED : Result.REFUSED;
+        decoded.expect(records);
+        Progress progress = publishBy(wayFor(table, growth), table, growth);
+        return added == 0
+                ? progress
+                : progress.with(commits.addLanes(table, added) ? Result.LANES_ADDED : Result.REFUSED);
     }
 
-    private Result addColumns(AddFields change) {
-        Optional<Problem> refusal =
-                turn.commit(List.of(change), 0, "columns for " + change.fields().size() + " new fields");
-        if (refusal.isPresent() && refusal.get().code() != ErrorCode.SCHEMA_CHANGED) {
-            throw new StoreException("'%s' waits for new columns: %s"
-                    .formatted(source, refusal.get().message()));
+    private Way wayFor(Table table, Growth growth) {
+        if (table.keyed()) {
+            return busy || !growth.ranges().isEmpty() ? keyed : plain;
         }
-        overtaken = true;
-        return Result.REFUSED;
+        return busy || (growth.positions() > 0 && decoded.mustScreen(table)) ? decoded : plain;
+    }
+
+    private Progress publishBy(Way way, Table table, Growth growth) {
+        Source log = table.source(source);
+        if (busy && !table.keyed()) {
+            means.onBusyRound.accept(log);
+        }
+        Progress progress = way.publish(table, growth, busy);
+        behind = progress.isBehind();
+        if (behind || context.segmenting().writes(Growth.positions(progress.ranges()))) {
+            largeAtNanos = System.nanoTime();
+        }
+        if (progress.result() == Result.PUBLISHED && !progress.ranges().isEmpty()) {
+            means.vigil.notePublished(LaneRange.appended(log.lanes(), progress.ranges()), turn.savedVersion());
+        }
+        return progress;
     }
 
     private boolean triesToAddLanes(Table table, int added) {
         try {
-            return addLanes(table, added);
+            return commits.addLanes(table, added);
         } catch (CatalogException reportedByTheSecondTry) {
             return false;
         }
-    }
-
-    /** In a commit of its own, so that the other lanes go on even if this publisher may not alter the table. */
-    private boolean addLanes(Table table, int added) {
-        AddLanes more = new AddLanes(
-                table.name(),
-                table.schema().id(),
-                source,
-                table.source(source).lanes().count(),
-                LaneVector.zeros(added));
-        return isSaved(turn.commit(List.of(more), 0, added + " new lanes"));
     }
 
     /** Whether the log has gained no lane, and this block no backlog that is published without segments. */
@@ -260,156 +223,22 @@ final class Publishing implements AutoCloseable {
                                 .sum());
     }
 
-    private boolean isBacklogToDecode(Table table, Source log, List<LaneRange> ranges) {
-        long records = positions(ranges);
+    private boolean isBacklogToDecode(Table table, long records) {
         return records >= LEAST_FIRST_BACKLOG
                 && records <= MOST_DECODED
                 && context.segmenting().writes(records)
-                && !log.setsAside()
-                && !table.keyed();
+                && !table.keyed()
+                && !decoded.mustScreen(table);
     }
 
     private static boolean decodes(Table table, Source log, long records) {
         return records <= MOST_DECODED || log.setsAside() || table.keyed();
     }
 
-    private List<LaneRange> grown(LaneBounds shown, LogEnds ends) {
-        LaneVector published = shown.end();
-        // A log that others published without an identity gets one from an empty range.
-        boolean unidentified = shown.identity() == null && !published.equals(LaneVector.zeros(published.size()));
-        return block.lanes()
-                .filter(lane -> ends.end().get(lane) > published.get(lane)
-                        // A lane that was attached at its end gets its mark from an empty range.
-                        || ends.revision().get(lane) != shown.revisionOf(lane)
-                        || (unidentified && lane == 0))
-                .mapToObj(lane -> new LaneRange(
-                        lane,
-                        published.get(lane),
-                        ends.end().get(lane),
-                        ends.revision().get(lane)))
-                .toList();
-    }
-
     /** A segment names the log's identity, which the first publish records. */
     private boolean canWriteSegments(Table table) {
         return table.source(source).lanes().identity() != null
                 && TableCache.homeOf(table).isPresent()
-                && segments.areWorthTrying();
-    }
-
-    /** One process resolves all lanes, so it asks for no help. */
-    private boolean resolve(Table table) {
-        Resolver.Round round = resolver.publish(turn, screening, table, block, busy);
-        unscreened = round.left() > 0 && resolver.obstacle().isEmpty();
-        behind = unscreened;
-        if (behind || context.segmenting().writes(round.positions())) {
-            largeAtNanos = System.nanoTime();
-        }
-        return isEditSaved(round.refusal());
-    }
-
-    private boolean decodeAndPublish(Table table) {
-        if (table.keyed()) {
-            return resolve(table);
-        }
-        Source log = table.source(source);
-        if (busy) {
-            onBusyRound.accept(log);
-        }
-        Decoding.Screen screen = log.setsAside()
-                ? new Decoding.Screen(
-                        SettingAside.screening(context.stores(), table, source, turn.token()),
-                        new ConcurrentHashMap<>(),
-                        turn::noteProgress)
-                : null;
-        NewRecords records = intake.next(table, screen);
-        // Its files are written while the segments are.
-        CompletableFuture<Optional<Edit>> killing = CompletableFuture.supplyAsync(
-                () -> screen == null ? Optional.empty() : editOf(table, screen),
-                screen != null && busy ? Segments.THREADS : Runnable::run);
-        behind = records.left() > records.positions() / 8;
-        if (behind && screen == null) {
-            intake.readAhead(table, records);
-        }
-        Runnable onPublished = () -> {};
-        if (busy && records.positions() > 0) {
-            onPublished = segments.write(table, block, records);
-        } else {
-            records.close();
-        }
-        if (behind || context.segmenting().writes(records.positions())) {
-            largeAtNanos = System.nanoTime();
-        }
-        boolean saved =
-                records.grown().isEmpty() || commit(table, records.grown(), records.identity(), Futures.await(killing));
-        if (saved) {
-            onPublished.run();
-        }
-        if (screen != null) {
-            if (!saved || Futures.await(killing).isEmpty()) {
-                screen.bad().abandon();
-            }
-            screen.stopped().values().stream().findAny().ifPresent(why -> {
-                throw new StoreException(
-                        "%d lanes of '%s' are not published, for a record that may be sound"
-                                .formatted(screen.stopped().size(), source),
-                        why);
-            });
-        }
-        if (!records.stopped().isEmpty()) {
-            throw new StoreException(
-                    "%d lanes of '%s' are not published, for a record that may need another schema"
-                            .formatted(records.stopped().size(), source),
-                    records.stopped().get(0));
-        }
-        if (screen != null || NewFieldScreen.isNeeded(context.stores().log(table, log), table, log)) {
-            unscreened = saved && records.positions() > 0 && (busy ? behind : records.left() > 0);
-        }
-        return saved;
-    }
-
-    private Optional<Edit> editOf(Table table, Decoding.Screen screen) {
-        DeadSet bad = screen.bad().saveOnly(lane -> !screen.stopped().containsKey(lane));
-        return bad.isEmpty() ? Optional.empty() : Optional.of(screening.edit(table, bad));
-    }
-
-    private static long positions(List<LaneRange> ranges) {
-        return ranges.stream().mapToLong(LaneRange::length).sum();
-    }
-
-    private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity, Optional<Edit> killing) {
-        long records = positions(ranges);
-        String what = records + " positions";
-        turn.report(Step.STAGED, records, what);
-        Publish publish =
-                new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
-        List<Change> changes = new ArrayList<>(List.of(publish));
-        killing.ifPresent(changes::add);
-        boolean saved = isSaved(turn.commit(table, changes, Step.PUBLISHED, records, what));
-        if (saved) {
-            tellWatch(table, ranges);
-        }
-        return saved;
-    }
-
-    private void tellWatch(Table table, List<LaneRange> published) {
-        Source log = table.source(source);
-        context.stores()
-                .watches()
-                .of(table, log)
-                .ifPresent(watch -> watch.published(LaneRange.appended(log.lanes(), published)));
-    }
-
-    private boolean isEditSaved(Optional<Problem> refusal) {
-        overtaken = refusal.isPresent() && refusal.get().code() == ErrorCode.SCHEMA_CHANGED;
-        return isSaved(refusal);
-    }
-
-    /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */
-    private static boolean isSaved(Optional<Problem> refusal) {
-        if (refusal.isPresent() && LASTING_REFUSALS.contains(refusal.get().code())) {
-            throw new CatalogException(refusal.get());
-        }
-        return refusal.isEmpty();
+                && means.segments.areWorthTrying();
     }
 }

@@ -54,7 +54,7 @@ final class Resolver {
     private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
 
     /** @param left how many more positions the lanes had */
-    record Round(Optional<Problem> refusal, long positions, long left) {}
+    record Round(Optional<Problem> refusal, List<LaneRange> ranges, long left) {}
 
     private record Attempt(
             Turn turn,
@@ -108,7 +108,9 @@ final class Resolver {
         backlogs.close();
     }
 
-    Round publish(Turn turn, Screening screening, Table table, Block block, boolean withSegments) {
+    /** @param seen all the new records of all lanes, if they have been fetched already */
+    Round publish(
+            Turn turn, Screening screening, Table table, Block block, boolean withSegments, @Nullable LogTail seen) {
         KeyIndex keys = index == null ? new KeyIndex(context.stores(), KeyMemory.OF_PUBLISHERS) : index;
         index = keys;
         // Not under the edit claim, since it may read the whole table.
@@ -120,25 +122,36 @@ final class Resolver {
                 .boxed()
                 .toList();
         while (!lanes.isEmpty()) {
-            Optional<Round> round = publishLanes(turn, screening, table, block, withSegments, lanes);
+            Optional<Round> round =
+                    publishLanes(turn, screening, table, block, withSegments, lanes, stops.isEmpty() ? seen : null);
             if (round.isPresent()) {
                 return round.get();
             }
             lanes = lanes.stream().filter(lane -> !stops.containsKey(lane)).toList();
         }
-        return new Round(Optional.empty(), 0, 0);
+        return new Round(Optional.empty(), List.of(), 0);
     }
 
     /** It is empty if a lane has stopped in a backlog, since the others were then held back to its time. */
     private Optional<Round> publishLanes(
-            Turn turn, Screening screening, Table table, Block block, boolean withSegments, List<Integer> lanes) {
+            Turn turn,
+            Screening screening,
+            Table table,
+            Block block,
+            boolean withSegments,
+            List<Integer> lanes,
+            @Nullable LogTail seen) {
         Source log = table.source(block.source());
         KeyIndex keys = requireNonNull(index);
         try (BatchMemory memory = BatchMemory.takeShare(BYTES_PER_ROUND)) {
             LogStore store = context.stores().log(table, log);
             // No lane may overtake one that waits for a schema.
             LogTail tail = NewFieldScreen.apply(
-                    store, store.tailInStep(log.lanes(), lanes, memory.bytes()), table, log, why -> {
+                    store,
+                    seen != null ? seen : store.tailInStep(log.lanes(), lanes, memory.bytes()),
+                    table,
+                    log,
+                    why -> {
                         throw why;
                     });
             SettingAside bad = SettingAside.screening(context.stores(), table, log.name(), turn.token());
@@ -164,7 +177,7 @@ final class Resolver {
                     } else {
                         bad.abandon();
                     }
-                    return Optional.of(new Round(refusal, positions(grown), tail.left()));
+                    return Optional.of(new Round(refusal, grown, tail.left()));
                 } catch (StoreException e) {
                     if (!(e instanceof RecordFailure at) || !grown.removeIf(range -> range.lane() == at.lane())) {
                         throw e;
@@ -176,7 +189,7 @@ final class Resolver {
                     }
                 }
             }
-            return Optional.of(new Round(Optional.empty(), 0, 0));
+            return Optional.of(new Round(Optional.empty(), List.of(), 0));
         }
     }
 
@@ -221,13 +234,13 @@ final class Resolver {
             Edit edit = resolution.stage(staged, setAside);
             Publish publish = new Publish(
                     table.name(), log.name(), turn.token(), table.schema().id(), grown, changes.identity());
-            String what = positions(grown) + " positions"
+            String what = Growth.positions(grown) + " positions"
                     + (resolution.outdated() == 0 ? "" : ", " + resolution.outdated() + " of them outdated");
 
             List<Change> all = setAside.isEmpty()
                     ? List.of(edit, publish)
                     : List.of(edit, publish, attempt.screening.edit(table, setAside));
-            Optional<Problem> refusal = editing.commit(turn, all, Step.PUBLISHED, positions(grown), what);
+            Optional<Problem> refusal = editing.commit(turn, all, Step.PUBLISHED, Growth.positions(grown), what);
             if (refusal.isEmpty()) {
                 hidesNulls = resolution.hidesNulls().orElse(hidesNulls);
                 keys.apply(resolution, edit);
@@ -251,10 +264,6 @@ final class Resolver {
 
     private static boolean isDue(Stop stop, Table table) {
         return stop.schemaId != table.schema().id() || System.nanoTime() - stop.atNanos >= RETRY_AFTER.toNanos();
-    }
-
-    private static long positions(List<LaneRange> ranges) {
-        return ranges.stream().mapToLong(LaneRange::length).sum();
     }
 
     private Clock clockFor(Table table) {

@@ -74,10 +74,8 @@ public final class Opened<T> {
         Object all = settings.all();
         Entry<T> entry = entries.get(tenancy);
         T value = entry == null || entry.all != all ? null : entry.kept;
-        while (entry == null || value == null) {
-            entry = entries.compute(tenancy, (key, old) -> renewed(key, old, all, open));
-            value = entry.kept;
-            planSweep();
+        if (entry == null || value == null) {
+            return renew(tenancy, all, open);
         }
         if (entry.unusedSweeps != 0) {
             entry.unusedSweeps = 0;
@@ -85,17 +83,26 @@ public final class Opened<T> {
         return value;
     }
 
-    private Entry<T> renewed(Tenancy tenancy, @Nullable Entry<T> old, Object all, Function<Tenancy, T> open) {
+    /** It opens under no lock, since a store that hangs must hold up no other. */
+    private T renew(Tenancy tenancy, Object all, Function<Tenancy, T> open) {
         Map<String, String> own = Map.copyOf(settings.at(tenancy.location()));
-        T before = old == null ? null : old.value.get();
-        if (old != null && before != null && old.own.equals(own)) {
-            return new Entry<>(before, own, all);
+        while (true) {
+            Entry<T> old = entries.get(tenancy);
+            T before = old == null ? null : old.value.get();
+            boolean isKept = old != null && before != null && old.own.equals(own);
+            T value = before != null && isKept ? before : open.apply(tenancy);
+            Entry<T> fresh = new Entry<>(value, own, all);
+            if (old == null ? entries.putIfAbsent(tenancy, fresh) == null : entries.replace(tenancy, old, fresh)) {
+                if (before != null && !isKept) {
+                    retire(before);
+                }
+                planSweep();
+                return value;
+            }
+            if (!isKept) {
+                close.accept(value);
+            }
         }
-        Entry<T> fresh = new Entry<>(open.apply(tenancy), own, all);
-        if (before != null) {
-            retire(before);
-        }
-        return fresh;
     }
 
     private void retire(T old) {

@@ -77,11 +77,19 @@ final class Clients implements AutoCloseable {
     String clusterId() {
         String id = clusterId;
         if (id == null) {
-            id = String.valueOf(this.<String>ask(
-                    "ask for the cluster's id", asked -> asked.describeCluster().clusterId()));
+            id = askForClusterId();
             clusterId = id;
         }
         return id;
+    }
+
+    String askForClusterId() {
+        return String.valueOf(this.<String>ask(
+                "ask for the cluster's id", asked -> asked.describeCluster().clusterId()));
+    }
+
+    String hosts() {
+        return cluster.hosts();
     }
 
     <T> T withConnections(Function<BrokerConnections, T> work) {

@@ -83,6 +83,10 @@ final class Cluster {
         ClockSteps.add(onClockStep);
     }
 
+    String hosts() {
+        return hosts;
+    }
+
     Map<String, String> settings() {
         return settings;
     }

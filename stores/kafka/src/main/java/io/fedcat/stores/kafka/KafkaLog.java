@@ -13,6 +13,7 @@ import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogTail;
+import io.fedcat.stores.LogWatch;
 import io.fedcat.stores.LogWriter;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
@@ -288,6 +289,21 @@ final class KafkaLog implements LogStore {
                         .toList(),
                 tail.left(),
                 columns -> readerOf(tail.grown(), columns, prefetch(others, columns)));
+    }
+
+    @Override
+    public Optional<LogTail> tailOf(LogWatch.Finding finding, LaneBounds published) {
+        if (!(finding instanceof Look look
+                && look.watch.hosts.equals(clients.hosts())
+                && look.watch.topic.equals(topic.name()))) {
+            return Optional.empty();
+        }
+        return LookTail.of(look, published)
+                .map(grown -> new LogTail(
+                        look.topic.identity(),
+                        List.copyOf(grown.keySet()),
+                        0,
+                        columns -> readerOf(grown, columns, range -> batches(range, columns))));
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.data.error.StoreException;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogWatch;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.location.Address;
 import io.fedcat.stores.location.Location;
@@ -35,6 +37,13 @@ public final class KafkaProvider implements LogStore.Provider {
                 address.name(),
                 TopicOptions.of(address),
                 new Clients(address, settings.at(tenancy.location())));
+    }
+
+    @Override
+    public Optional<LogWatch> watch(
+            Location location, StoreSettings settings, LaneBounds published, LogWatch.Listener listener) {
+        return Optional.of(
+                Watcher.watch(Address.of(location, TopicOptions.NAMES), settings.at(location), published, listener));
     }
 
     @Override

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -58,7 +59,11 @@ record Topic(Clients clients, String name, Duration propagation) {
 
     /** The cluster's id and the topic's. A topic that is deleted and created again has another. */
     String identityOf(TopicDescription description) {
-        return clients.clusterId() + "/" + description.topicId();
+        return identity(clients.clusterId(), description.topicId());
+    }
+
+    static String identity(String clusterId, Uuid topicId) {
+        return clusterId + "/" + topicId;
     }
 
     int partitions() {

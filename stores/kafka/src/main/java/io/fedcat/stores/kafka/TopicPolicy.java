@@ -3,21 +3,47 @@ package io.fedcat.stores.kafka;
 import io.fedcat.data.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 
 /** The ways in which a topic's own settings could lose records that a table shows. */
 record TopicPolicy(Topic topic, Config config) {
     private static final String UNLIMITED = "-1";
+    private static final String CLEANUP_POLICY = "cleanup.policy";
     private static final String RETENTION_MS = "retention.ms";
     private static final String RETENTION_BYTES = "retention.bytes";
+
+    /**
+     * The settings of which a {@link Watcher} tells.
+     *
+     * @param isRefused whether a publisher would fail for them
+     */
+    record Watched(boolean isRefused, String retentionMs, String retentionBytes) {
+        static final List<String> NAMES = List.of(CLEANUP_POLICY, RETENTION_MS, RETENTION_BYTES);
+
+        /** Those that this process may not read. */
+        static final Watched REFUSED = new Watched(true, "", "");
+
+        static Watched of(List<DescribeConfigsResourceResult> settings) {
+            Map<String, String> values = new HashMap<>();
+            settings.forEach(setting ->
+                    values.put(setting.name(), String.valueOf(setting.value()).intern()));
+            return new Watched(
+                    compacts(values.getOrDefault(CLEANUP_POLICY, "")),
+                    values.getOrDefault(RETENTION_MS, ""),
+                    values.getOrDefault(RETENTION_BYTES, ""));
+        }
+    }
 
     /** A compacted topic is refused before it loses records. Readers find those that it has lost; see {@link TopicChecks}. */
     static TopicPolicy of(Topic topic) {
         TopicPolicy policy = new TopicPolicy(topic, topic.config());
-        if (policy.value("cleanup.policy").contains("compact")) {
+        if (compacts(policy.value(CLEANUP_POLICY))) {
             throw new StoreException(
                     "expected a topic that is not compacted, since compaction deletes rows; found that '%s' is. Set its cleanup.policy to delete"
                             .formatted(topic.name()));
@@ -72,6 +98,10 @@ record TopicPolicy(Topic topic, Config config) {
                     .formatted(topic.name()));
         }
         return warnings;
+    }
+
+    private static boolean compacts(String cleanupPolicy) {
+        return cleanupPolicy.contains("compact");
     }
 
     private List<String> limits() {

@@ -4,6 +4,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogWatch;
 import io.fedcat.stores.StoreSettings;
@@ -20,11 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link LogWatch}es of one {@code Stores}. A log is watched by its provider if that can, and is polled otherwise. Watches follow new settings. */
 public final class LogWatches implements AutoCloseable {
-    private record Key(long tableId, String source, String location) {
-        static Key of(Table table, Source log) {
-            return new Key(table.id(), log.name(), log.location());
-        }
-    }
+    private record Key(TableName table, String source) {}
 
     private final StoreSettings settings;
     private final Function<Tenancy, LogStore.Provider> providers;
@@ -48,15 +45,15 @@ public final class LogWatches implements AutoCloseable {
      * anew when the table is replaced or restored, or the source gets another location.
      */
     public LogWatch watch(Table table, Source log, LogWatch.Listener listener) {
-        Following watch = new Following(Key.of(table, log), Tenancy.of(table, log), log.lanes(), listener);
+        Following watch = new Following(Tenancy.of(table, log), log.lanes(), table.changedAt(), listener);
         watch.follow(running().polled);
         watches.put(watch.key, watch);
         return watch;
     }
 
     /** The newest watch of this log that is still open. Publishers tell it what they publish. */
-    public Optional<LogWatch> of(Table table, Source log) {
-        return Optional.ofNullable(watches.get(Key.of(table, log)));
+    public Optional<LogWatch> of(TableName table, String source) {
+        return Optional.ofNullable(watches.get(new Key(table, source)));
     }
 
     @Override
@@ -125,12 +122,14 @@ public final class LogWatches implements AutoCloseable {
         private final Tenancy tenancy;
         private final Listener listener;
         private LaneBounds published;
+        private long publishedVersion;
         private Map<String, String> ownSettings = Map.of();
         private @Nullable LogWatch watch;
         private boolean isClosed;
 
-        Following(Key key, Tenancy tenancy, LaneBounds published, Listener listener) {
-            this.key = key;
+        Following(Tenancy tenancy, LaneBounds published, long version, Listener listener) {
+            this.key = new Key(tenancy.table(), tenancy.source());
+            this.publishedVersion = version;
             this.tenancy = tenancy;
             this.published = published;
             this.listener = listener;
@@ -159,10 +158,23 @@ public final class LogWatches implements AutoCloseable {
         }
 
         @Override
-        public synchronized void published(LaneBounds bounds) {
-            published = bounds;
+        public synchronized void published(LaneBounds bounds, long version) {
+            if (watch != null && version >= publishedVersion) {
+                published = bounds;
+                publishedVersion = version;
+                watch.published(bounds, version);
+            }
+        }
+
+        @Override
+        public synchronized Finding beginRound() {
+            return watch == null ? Finding.UNKNOWN : watch.beginRound();
+        }
+
+        @Override
+        public synchronized void endRound() {
             if (watch != null) {
-                watch.published(bounds);
+                watch.endRound();
             }
         }
 

@@ -87,7 +87,7 @@ final class PolledLogs {
         }
 
         @Override
-        public void published(LaneBounds bounds) {
+        public void published(LaneBounds bounds, long version) {
             published = bounds;
         }
 
