@@ -232,13 +232,14 @@ class WatcherLongIT {
         final LogWatch watch;
         final Set<News> news = ConcurrentHashMap.newKeySet();
         LaneBounds published;
-        long version = 1;
+        long version;
 
         Watched(String topic, int lanes) {
             this.topic = topic;
             this.fixture = Fixture.of(SourceKind.LOG, "kafka://" + cluster.addresses() + "/" + topic)
                     .as("test.t" + UUID.randomUUID().toString().replace("-", ""), 1);
             this.published = new LaneBounds(LaneVector.zeros(lanes), LaneVector.zeros(lanes), LaneVector.EMPTY);
+            this.version = fixture.table().changedAt();
             this.log = stores.log(fixture.table(), fixture.source());
             this.watch =
                     stores.watches().watch(fixture.table(), fixture.source().with(published), news::add);
