@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 enum JobKind {
     /** Publishers and correctors. Their rounds mostly wait for the catalog, so many run at once. */
-    PUBLISH(8, 0.15),
+    PUBLISH(8, 0.6),
     MOVE(2, 1),
     FOLD(0.5, 0.15),
     RENDER(0.5, 0.15),
