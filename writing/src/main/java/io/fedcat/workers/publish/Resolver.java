@@ -1,7 +1,5 @@
 package io.fedcat.workers.publish;
 
-import io.fedcat.model.report.Clock;
-import io.fedcat.model.FormatLevel;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.Blocking;
@@ -9,12 +7,14 @@ import io.fedcat.data.error.RecordFailure;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.BatchMemory;
 import io.fedcat.data.row.ChangeRecords;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
