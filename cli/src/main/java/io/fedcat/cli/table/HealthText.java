@@ -5,11 +5,37 @@ import io.fedcat.cli.support.Text;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.table.SourceKind;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The health of tables, for people. */
 final class HealthText {
+    /** Nobody reads more lines than that. */
+    private static final int MOST_LISTED = 1000;
+
+    private static final int MOST_LISTED_OF_MANY = 50;
+
     private HealthText() {}
+
+    /** Of many tables, it counts them by their health and lists only the worst. */
+    static String summaryOf(List<TableHealth> tables) {
+        if (tables.size() <= MOST_LISTED) {
+            return of(tables);
+        }
+        Grid counts = new Grid("HEALTH", "TABLES");
+        tables.stream()
+                .collect(Collectors.groupingBy(TableHealth::status, TreeMap::new, Collectors.counting()))
+                .forEach(counts::row);
+        List<TableHealth> worst = tables.stream()
+                .filter(table -> table.status().isTrouble())
+                .sorted(Comparator.comparing(TableHealth::status))
+                .limit(MOST_LISTED_OF_MANY)
+                .toList();
+        return (worst.isEmpty() ? "" : of(worst) + "\n\n") + counts
+                + "\n\nIt lists only the worst of so many tables. Name a namespace, or add --all.";
+    }
 
     static String of(List<TableHealth> tables) {
         Grid grid =

@@ -150,7 +150,9 @@ public final class TableCommand extends CatalogCommand {
     }
 
     @Command(description = "Show each table's health, its rows in each source, and how far its workers are behind.")
-    void health(@Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
+    void health(
+            @Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace,
+            @Option(names = "--all", description = "List every table, also of more than 1,000.") boolean all) {
         List<TableHealth> tables = new ArrayList<>();
         HealthList page;
         do {
@@ -164,7 +166,7 @@ public final class TableCommand extends CatalogCommand {
                     .join();
             tables.addAll(page.tables());
         } while (page.more());
-        print(new HealthList(tables, false), HealthText.of(tables));
+        print(new HealthList(tables, false), all ? HealthText.of(tables) : HealthText.summaryOf(tables));
     }
 
     @Command(description = "Show a table's columns and sources.")

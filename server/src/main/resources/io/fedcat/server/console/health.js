@@ -29,7 +29,7 @@ export function troublePanel({tables, more}) {
     worst(table, 'overdue_ms') > 0 && note(`Hand-offs are ${duration(worst(table, 'overdue_ms'))} overdue.`)];
   return panel('Needs attention', 'The worst first',
     grid(['Table', 'Health', 'Why'], tables.map(table => [link(table), status(table), [problems(table), behind(table)]])),
-    more && note('And more. "fedcat table health" lists them all.'));
+    more && note('And more. "fedcat table health --all" lists them all.'));
 }
 
 export const tableHealthPanel = table =>

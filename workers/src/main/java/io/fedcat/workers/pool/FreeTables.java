@@ -65,7 +65,7 @@ final class FreeTables {
 
     /** Whether only a listing can tell if other pools have taken their shares. */
     boolean awaitsOthers() {
-        return awaitsOthers && order.isEmpty();
+        return awaitsOthers && directory.free().size() > FEW;
     }
 
     private void reorder(Set<String> others, long now) {

@@ -360,9 +360,8 @@ final class PooledTable implements Job.Owner {
     }
 
     private void wakeIf(boolean wanted, Job job) {
-        Job.Nap nap = job.nap();
-        if (wanted && nap != null) {
-            scheduler.wake(job, nap, false);
+        if (wanted) {
+            scheduler.askForRound(job);
         }
     }
 

@@ -1,30 +1,30 @@
 package io.fedcat.workers.pool;
 
 import io.fedcat.stores.StoreAnswers;
+import io.fedcat.workers.Sleep;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import io.fedcat.workers.Sleep;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the rounds of thousands of jobs on a few threads. Each {@link JobKind} has a queue, which starts its jobs in the order
@@ -95,6 +95,7 @@ final class Scheduler implements AutoCloseable {
         long roundAtNanos;
         long notBeforeNanos;
         long horizon = Long.MAX_VALUE;
+        boolean isAskedFor;
 
         Place(Job job, long number) {
             this.job = job;
@@ -170,6 +171,7 @@ final class Scheduler implements AutoCloseable {
             boolean onlyCloses = place.job.nap() != null && now - place.roundAtNanos < 0;
             if (!onlyCloses) {
                 endSleep(place);
+                place.isAskedFor = false;
                 place.job.owner().stir();
             }
             place.queue = null;
@@ -292,6 +294,17 @@ final class Scheduler implements AutoCloseable {
         }
     }
 
+    /** Makes sure that a round of a job begins after this call, even if the one that is under way ends with a sleep. */
+    synchronized void askForRound(Job job) {
+        Place place = places.get(job);
+        if (place != null) {
+            place.isAskedFor = true;
+            if (job.nap() != null) {
+                wake(place, false);
+            }
+        }
+    }
+
     /** Ends the sleeps that wait for the horizon to get this far. */
     synchronized void wakeUpTo(long horizon) {
         while (!byHorizon.isEmpty() && byHorizon.first().horizon <= horizon) {
@@ -398,7 +411,7 @@ final class Scheduler implements AutoCloseable {
         place.notBeforeNanos = now + next.pause().toNanos();
         place.roundAtNanos = place.notBeforeNanos;
         Sleep sleep = next.sleep();
-        if (sleep != null) {
+        if (sleep != null && !place.isAskedFor) {
             Duration atMost = sleep.atMost().compareTo(LONGEST_SLEEP) < 0 ? sleep.atMost() : LONGEST_SLEEP;
             place.roundAtNanos = now + Math.max(next.pause().toNanos(), atMost.toNanos());
             place.horizon = sleep.horizon();

@@ -9,7 +9,6 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.client.transport.InProcessNode;
 import io.fedcat.client.transport.InProcessTransport;
 import io.fedcat.client.transport.Reply;
-import io.fedcat.client.transport.Tasks;
 import io.fedcat.local.memory.MemoryCatalog;
 import io.fedcat.local.memory.MemoryNode;
 import io.fedcat.model.Limits;
@@ -25,7 +24,6 @@ import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import java.net.URI;
@@ -136,7 +134,7 @@ class ManyTablesTest {
         client.submit(Commit.of("test", changes)).join().orThrow();
     }
 
-    private record SlowToList(InProcessNode real, AtomicInteger listings) implements InProcessNode {
+    private record SlowToList(InProcessNode real, AtomicInteger listings) implements ForwardingNode {
         @Override
         public CompletableFuture<Reply> http(String method, String uri, byte[] body) {
             boolean first = uri.startsWith("/v1/tables?limit=") && listings.incrementAndGet() == 1;
@@ -144,26 +142,6 @@ class ManyTablesTest {
                     .thenApplyAsync(
                             reply -> reply,
                             CompletableFuture.delayedExecutor(first ? LISTING_S : 0, SECONDS, Runnable::run));
-        }
-
-        @Override
-        public CatalogTag tag() {
-            return real.tag();
-        }
-
-        @Override
-        public Tasks newTasks() {
-            return real.newTasks();
-        }
-
-        @Override
-        public CompletableFuture<Reply> cut(byte[] wanted) {
-            return real.cut(wanted);
-        }
-
-        @Override
-        public CompletableFuture<Reply> submit(byte[] submission) {
-            return real.submit(submission);
         }
     }
 }

@@ -49,7 +49,10 @@ final class Readers implements AutoCloseable {
      * @param earlier a cut from before this call
      */
     long query(Topic topic, long fromEvent, PinnedCut earlier) {
-        String text = "%s FROM %s WHERE event_id >= %s".formatted(Topic.Sums.SELECT, topic.table, fromEvent);
+        String added = topic.addedColumn;
+        String text = "%s FROM %s WHERE event_id >= %s%s"
+                .formatted(
+                        Topic.Sums.SELECT, topic.table, fromEvent, added == null ? "" : " AND " + added + " IS NULL");
         Sql.Answer<CompletableFuture<LaneVector>> answer = sql.ask(text, version -> endsAt(topic, version, earlier));
         judge(
                 text,

@@ -126,6 +126,7 @@ final class Run {
                             : "warming up");
 
             if (collapsed) {
+                scorecard.noteCollapse();
                 workload.cutShort(SECONDS_OF_A_COLLAPSE);
             }
             long fromMs = clock.nowMs() + (collapsed ? 0 : workload.warmUpSeconds * 1000L);
@@ -221,9 +222,14 @@ final class Run {
 
     private void addColumn(long number) {
         Topic topic = live.get(ThreadLocalRandom.current().nextInt(live.size()));
-        SchemaEdit edit = new SchemaEdit.Add("added_" + number, ColumnType.parse("string"), false, 0);
+        String column = "added_" + number;
+        SchemaEdit edit = new SchemaEdit.Add(column, ColumnType.parse("string"), false, 0);
         Alter alter = new Alter(topic.table, readers.cut(topic).table().schema().id(), List.of(edit));
         premises.catalog.submit(Commit.of("bench-queries", alter)).join().orThrow();
+        topic.addedColumn = column;
+        if (topic.mayBeProbed && !topic.isStruck && !topic.isDeleted) {
+            readers.query(topic, Probes.recentOf(topic), readers.cut(topic));
+        }
     }
 
     /** Reads each live table whole, and some idle ones, in a random order while the time lasts. */

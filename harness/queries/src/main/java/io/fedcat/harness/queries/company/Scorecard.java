@@ -38,6 +38,10 @@ final class Scorecard {
     private static final double IDLE_DOLLARS = 0.001;
     private static final double QUIET_DOLLARS = 0.1;
     private static final double POLLED_DOLLARS = 2;
+
+    /** Fewer can show only that a target is missed. */
+    private static final int SAMPLES_OF_A_P99 = 100;
+
     private static final int POLLED_EVERY_S = 30;
     private static final List<String> PRODUCT = List.of("catalog", Premises.POOL, Premises.FRONT, Premises.SQL);
 
@@ -58,6 +62,7 @@ final class Scorecard {
     private double poolCores;
     private double dollars;
     private boolean wasLate;
+    private boolean collapsed;
 
     Scorecard(Workload workload, List<Topic> topics, Logbook logbook) {
         this.workload = workload;
@@ -73,7 +78,8 @@ final class Scorecard {
     void addTimes(Window measured, Predicate<Logbook.Sample> excused) {
         for (Probes.Kind kind : Probes.Kind.values()) {
             figure(kind.title, measured, excused.negate()).ifPresent(figure -> {
-                figures.add(figure.withP99Target(kind.target));
+                boolean tells = figure.samples() >= SAMPLES_OF_A_P99 || figure.p99Ms() > kind.target.toMillis();
+                figures.add(tells ? figure.withP99Target(kind.target) : figure);
                 freshnessP99Ms = Math.max(figure.p99Ms(), freshnessP99Ms == null ? 0 : freshnessP99Ms);
             });
         }
@@ -99,6 +105,11 @@ final class Scorecard {
                                 catchUp.seconds(),
                                 "s, but for " + catchUp.behind(),
                                 new Figure.Target("all of them", false)));
+    }
+
+    /** A product that does not do its work is cheap, so it then meets no target for a cost. */
+    void noteCollapse() {
+        collapsed = true;
     }
 
     void addCosts(Reading from, Reading to) {
@@ -166,7 +177,7 @@ final class Scorecard {
     }
 
     void addTopics(long added) {
-        amounts.add(new Amount("Topics that fedcat added", (double) added, "").atMost(ADDED_TOPICS));
+        amounts.add(held(new Amount("Topics that fedcat added", (double) added, ""), ADDED_TOPICS));
     }
 
     void addSweep(Workload.Service service, long met, int of) {
@@ -181,14 +192,10 @@ final class Scorecard {
         for (String kind : List.of(Premises.POOL, Premises.FRONT, Premises.SQL)) {
             Footprints.Footprint peak = footprints.peakOf(kind);
             BiConsumer<Amount, Double> add = (amount, limit) ->
-                    amounts.add(unswept.contains(kind) && amount.value() <= limit ? amount : amount.atMost(limit));
+                    amounts.add(unswept.contains(kind) && amount.value() <= limit ? amount : held(amount, limit));
             add.accept(new Amount("Most threads of one " + kind, (double) peak.threads(), ""), THREADS);
-            add.accept(
-                    new Amount(
-                            "Most sockets of one " + kind,
-                            (double) peak.sockets(),
-                            "of %s descriptors".formatted(peak.descriptors())),
-                    SOCKETS);
+            add.accept(new Amount("Most sockets of one " + kind, (double) peak.sockets(), ""), SOCKETS);
+            amounts.add(new Amount("Most descriptors of one " + kind, (double) peak.descriptors(), ""));
             add.accept(new Amount("Most memory of one " + kind, peak.gib(), "GiB"), GIB);
         }
         amounts.add(held(
@@ -197,6 +204,10 @@ final class Scorecard {
 
     /** @param wentAstray whether the producers failed to send what was planned, or a store's server ended */
     Report report(String setup, boolean wentAstray) {
+        amounts.add(new Amount(
+                "Requests and recoveries that failed",
+                (double) logbook.failed(),
+                "beside %s answers".formatted(logbook.checked())));
         Headline headline = new Headline(
                 logbook.wrong().size(),
                 logbook.failed(),
@@ -228,7 +239,10 @@ final class Scorecard {
     }
 
     /** @param limit 0 for none */
-    private static Amount held(Amount amount, double limit) {
+    private Amount held(Amount amount, double limit) {
+        if (limit > 0 && collapsed) {
+            return new Amount(amount.name(), amount.value(), amount.unit(), new Figure.Target("no collapse", false));
+        }
         return limit > 0 ? amount.atMost(limit) : amount;
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table and its topic. Its events go to its lanes in turn, and their values follow from their numbers, so an answer can be checked
@@ -55,6 +56,9 @@ final class Topic {
     volatile boolean isStruck;
 
     volatile boolean isDeleted;
+
+    /** The last one that was added. No event has a value for it. */
+    volatile @Nullable String addedColumn;
 
     private final long seed;
     private final List<Span> floods = new CopyOnWriteArrayList<>();

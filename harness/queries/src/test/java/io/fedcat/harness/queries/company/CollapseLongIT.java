@@ -62,5 +62,9 @@ class CollapseLongIT {
         assertThat(report.failures().keySet())
                 .anyMatch(why -> why.startsWith("after the first start"))
                 .anyMatch(why -> why.startsWith("reading a whole table by front"));
+        assertThat(report.amounts())
+                .filteredOn(amount -> amount.name().equals("Most threads of one pool"))
+                .singleElement()
+                .matches(amount -> amount.target() != null && !amount.target().met());
     }
 }
