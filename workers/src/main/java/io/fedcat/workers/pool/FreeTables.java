@@ -9,8 +9,8 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 
 /**
  * The order in which a pool claims free tables. When there are many, pools that all reached for the same ones would mostly be refused.
