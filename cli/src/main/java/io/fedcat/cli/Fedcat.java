@@ -24,6 +24,7 @@ import io.fedcat.cli.support.Failures;
 import io.fedcat.cli.support.RunEnd;
 import io.fedcat.cli.support.RunStart;
 import io.fedcat.cli.support.UserText;
+import io.fedcat.cli.table.ApplyCommand;
 import io.fedcat.cli.table.CutCommand;
 import io.fedcat.cli.table.SchemaCommand;
 import io.fedcat.cli.table.TableCommand;
@@ -81,6 +82,7 @@ public final class Fedcat {
             VerifyCommand.class,
             TableCommand.class,
             SchemaCommand.class,
+            ApplyCommand.class,
             CutCommand.class,
             IngestCommand.class,
             LoadCommand.class,

@@ -1,8 +1,5 @@
 package io.fedcat.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -242,6 +240,40 @@ class NewFieldsLongIT extends OnALog {
         run("schema widen-column @ v double").text();
         run("publisher @ --once").text();
         assertRows("id, v::BIGINT AS v", "id,v", "1,16777216", "2,16777216", "3,16777217");
+    }
+
+    @Test
+    void aPatternOfTopicsBecomesTablesWhoseGainedColumnsAreNoDifference() {
+        send(avro("id"));
+        try (Producer<byte[], byte[]> producer = producer()) {
+            List<String> others = List.of(".Orders-EU", ".a-b", ".a_c", ".a-c");
+            others.forEach(suffix -> kafka.topics().create(name + suffix, 1, Map.of()));
+            others.forEach(suffix -> producer.send(new ProducerRecord<>(name + suffix, json("{'id': 1}"))));
+        }
+        kafka.topics().create(name + ".empty", 1, Map.of());
+        Path files = dir.resolve(name + "-definitions");
+
+        for (int again = 0; again < 2; again++) {
+            Run proposal = run(
+                            "table create --json --namespace test --from-topic",
+                            topic + "*",
+                            "--into",
+                            files,
+                            "--files-under",
+                            dir.resolve("lake"))
+                    .assertFailed(ExitCode.OUT_OF_REACH, "2 topics");
+            assertThat(proposal.answer()
+                            .get(again == 0 ? "written" : "existing")
+                            .toString()
+                            .replace(name, "N"))
+                    .isEqualTo("[\"test.N\",\"test.N_a_b\",\"test.N_orders_eu\"]");
+        }
+        assertThat(run("apply", files).text()).contains("Created: 3.");
+        send(avro("id", "voucher"));
+        run("publisher @ --once").text();
+
+        assertThat(run("apply", files).text()).contains("keeps the column 'voucher'", "As defined: 3.");
+        assertRows("voucher", "voucher", "", "2");
     }
 
     @Test

@@ -6,11 +6,13 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.propose.Proposal;
+import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -51,8 +53,20 @@ final class ProposalOptions {
     @Option(names = "--warehouse", paramLabel = "NAME", description = "The warehouse of that catalog.")
     String warehouse = "";
 
+    @Option(
+            names = "--files-under",
+            paramLabel = "LOCATION",
+            description = "Where a proposal puts the table's files, as s3://BUCKET/PATH.")
+    @Nullable
+    String filesUnder;
+
+    @Mixin
+    TopicProposals many = new TopicProposals();
+
     boolean areGiven() {
         return table != null
+                || filesUnder != null
+                || many.areGiven()
                 || topic != null
                 || connector != null
                 || iceberg != null
@@ -64,12 +78,26 @@ final class ProposalOptions {
     Proposed propose(Consumer<String> terminal) {
         Consumer<String> note = text -> terminal.accept(text.replaceAll("\\p{Cc}", "?"));
         if (table != null && topic != null && iceberg == null && rest == null) {
-            return fromTopic(table, topic, note);
+            if (topic.contains("*")) {
+                throw ExitCode.USAGE.failure(
+                        "expected --namespace and --into in place of a TABLE, for a pattern of topics");
+            }
+            Proposed proposed = fromTopic(table, topic, note);
+            note.accept("Check it, and then run: fedcat table create -f FILE");
+            return proposed;
         }
         if (table != null && iceberg != null && topic == null && connector == null) {
             return fromIceberg(table, iceberg, note);
         }
         throw misuse();
+    }
+
+    TopicProposals.Written proposeMany() throws IOException {
+        if (topic == null || table != null || iceberg != null || rest != null || connector != null) {
+            throw ExitCode.USAGE.failure("expected --into and --namespace only beside --from-topic and --files-under");
+        }
+        return many.write(
+                topic, (name, each, remarks) -> fromTopic(name, each, remarks).definition());
     }
 
     static RuntimeException misuse() {
@@ -96,9 +124,8 @@ final class ProposalOptions {
             note.accept("%s could not be read, so the definition sets bad records aside. The first: %s"
                     .formatted(Text.count(sample.bad(), "record"), sample.reason()));
         }
-        note.accept("This definition is from the newest %s. Check it, and then run: fedcat table create -f FILE"
-                .formatted(Text.count(sample.records(), "record")));
-        return new Proposed(ProposalText.ofTopic(table, proposal, topic, sample));
+        note.accept("This definition is from the newest %s.".formatted(Text.count(sample.records(), "record")));
+        return new Proposed(ProposalText.ofTopic(table, proposal, topic, sample, filesUnder));
     }
 
     private Proposed fromIceberg(TableName table, String metadata, Consumer<String> note) {
@@ -117,6 +144,6 @@ final class ProposalOptions {
         proposal.remarks().forEach(note);
         note.accept(
                 "Check this definition, and then run: fedcat table create -f FILE && " + ProposalText.command(attach));
-        return new Proposed(ProposalText.ofFiles(table, proposal));
+        return new Proposed(ProposalText.ofFiles(table, proposal, filesUnder));
     }
 }

@@ -12,6 +12,7 @@ import io.fedcat.stores.propose.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A proposal as the YAML that {@code table create} reads. */
 final class ProposalText {
@@ -20,7 +21,8 @@ final class ProposalText {
 
     private ProposalText() {}
 
-    static String ofTopic(TableName table, Proposal proposal, String topic, LogSample sample) {
+    static String ofTopic(
+            TableName table, Proposal proposal, String topic, LogSample sample, @Nullable String filesUnder) {
         List<String> log = new ArrayList<>(List.of(
                 "  - name: log",
                 "    kind: log",
@@ -37,11 +39,11 @@ final class ProposalText {
             log.add("    mapping:");
             proposal.mapping().forEach((column, field) -> log.add("      " + quoted(column) + ": " + quoted(field)));
         }
-        return definition(table, proposal, log);
+        return definition(table, proposal, log, filesUnder);
     }
 
-    static String ofFiles(TableName table, Proposal proposal) {
-        return definition(table, proposal, List.of());
+    static String ofFiles(TableName table, Proposal proposal, @Nullable String filesUnder) {
+        return definition(table, proposal, List.of(), filesUnder);
     }
 
     static String command(List<String> words) {
@@ -50,7 +52,8 @@ final class ProposalText {
                 .collect(joining(" "));
     }
 
-    private static String definition(TableName table, Proposal proposal, List<String> log) {
+    private static String definition(
+            TableName table, Proposal proposal, List<String> log, @Nullable String filesUnder) {
         List<String> lines = new ArrayList<>(List.of("table: " + table));
         UpsertSpec upsert = proposal.upsert();
         if (upsert != null) {
@@ -66,8 +69,12 @@ final class ProposalText {
         }
         lines.add("sources:");
         lines.addAll(log);
-        lines.add("  - {name: files, kind: files, location: %s/%s/files}  # or s3://BUCKET/PATH"
-                .formatted(table.namespace(), table.name()));
+        String files = "%s/%s/files".formatted(table.namespace(), table.name());
+        lines.add(
+                filesUnder == null
+                        ? "  - {name: files, kind: files, location: %s}  # or s3://BUCKET/PATH".formatted(files)
+                        : "  - {name: files, kind: files, location: %s}"
+                                .formatted(quoted(filesUnder.replaceFirst("/*$", "/") + files)));
         return String.join("\n", lines);
     }
 

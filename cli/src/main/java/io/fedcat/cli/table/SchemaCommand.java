@@ -1,32 +1,20 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.cli.support.CatalogCommand;
-import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Failures;
 import io.fedcat.cli.support.LocationsOption;
-import io.fedcat.data.error.StoreException;
-import io.fedcat.engines.splits.Split;
-import io.fedcat.engines.splits.TableScan;
-import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
-import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
-import io.fedcat.model.schema.Schema;
-import io.fedcat.model.schema.Upsert;
-import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
-import io.fedcat.stores.Stores;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,9 +25,6 @@ import picocli.CommandLine.Parameters;
 public final class SchemaCommand extends CatalogCommand {
     private static final String TYPES = "boolean, int, long, float, double, decimal(P,S), date, time, timestamp,"
             + " timestamptz, string, uuid, binary, list<T>, map<K, V> or struct<name: T, ...>.";
-
-    /** The newest come first, and have a field in its widest type. */
-    private static final int CHECKED_FILES = 64;
 
     @Command(description = "Show the columns, and the field that holds each in every source.")
     void show(@Parameters(paramLabel = "TABLE") TableName name) {
@@ -72,25 +57,8 @@ public final class SchemaCommand extends CatalogCommand {
             @Mixin NoticeOption notice,
             @Mixin LocationsOption locations) {
         SchemaEdit.Add add = new SchemaEdit.Add(column, type, uniqueField, 0, field, since.position());
-        alter(table, notice, present -> checkedAgainstTheLevel(present, add), "Added " + column, settingsOf(locations));
+        alter(table, notice, present -> checks().adding(present, add), "Added " + column, settingsOf(locations));
         warn(table, altered -> MappingWarnings.ofName(altered, column));
-    }
-
-    /** Below these levels, the catalog could give the column a dropped one's field. */
-    private SchemaEdit checkedAgainstTheLevel(Table table, SchemaEdit.Add add) {
-        if (add.uniqueField() || table.sources().stream().noneMatch(source -> source.kind() == SourceKind.LOG)) {
-            return add;
-        }
-        catalog()
-                .clock()
-                .join()
-                .level()
-                .require(
-                        table.schema().recordFormat() == Upsert.Format.DEBEZIUM
-                                ? FormatLevel.LEVEL_18
-                                : FormatLevel.LEVEL_15,
-                        "telling the field of '%s' from a dropped column's".formatted(add.column()));
-        return add;
     }
 
     @Command(name = "add-field", description = "Add a field to a struct inside a column.")
@@ -109,39 +77,17 @@ public final class SchemaCommand extends CatalogCommand {
         alter(
                 table,
                 new NoticeOption(),
-                present -> checkedAgainstAttached(
-                        present,
-                        new SchemaEdit.Widen(
-                                names.get(0),
-                                NestedType.withField(
-                                        present.schema().column(names.get(0)).type(),
-                                        names.subList(1, names.size()),
-                                        type))),
+                present -> checks().widening(
+                                present,
+                                new SchemaEdit.Widen(
+                                        names.get(0),
+                                        NestedType.withField(
+                                                present.schema()
+                                                        .column(names.get(0))
+                                                        .type(),
+                                                names.subList(1, names.size()),
+                                                type))),
                 "Added " + path);
-    }
-
-    /** An attached table's inner field of that name is read at once, and no field can be dropped again. */
-    private SchemaEdit checkedAgainstAttached(Table table, SchemaEdit.Widen edit) {
-        Column column = table.schema().column(edit.column());
-        Column wider = new Column(column.id(), column.name(), edit.type(), column.key());
-        List<Column> columns = table.schema().columns().stream()
-                .map(each -> each.equals(column) ? wider : each)
-                .toList();
-        TableScan scan = TableScan.of(
-                        table.with(table.changedAt(), new Schema(table.schema().id(), columns), table.sources()))
-                .select(List.of(wider));
-        for (Source source : table.sources()) {
-            try (Stores stores = new Stores(personalStoreSettings());
-                    Stream<Split> files = source.showsAttachedTable() ? scan.splits(stores, source) : Stream.empty()) {
-                files.limit(CHECKED_FILES).forEach(file -> scan.access(stores, (Split.OfFile) file));
-            } catch (StoreException e) {
-                throw ExitCode.REFUSED.failure(
-                        ("expected to read '%s' of '%s' with the new field, but could not. If the owner has a field of that name,"
-                                        + " give its type, or choose another name. The cause: %s")
-                                .formatted(column.name(), source.name(), e.getMessage()));
-            }
-        }
-        return edit;
     }
 
     @Command(name = "rename-column", description = "Change the name that queries use. Producers keep the old one.")
@@ -205,6 +151,10 @@ public final class SchemaCommand extends CatalogCommand {
 
     private void alter(TableName name, NoticeOption notice, Function<Table, SchemaEdit> edit, String done) {
         alter(name, notice, edit, done, personalStoreSettings());
+    }
+
+    private ColumnChecks checks() {
+        return new ColumnChecks(catalog(), personalStoreSettings());
     }
 
     private StoreSettings settingsOf(LocationsOption locations) {

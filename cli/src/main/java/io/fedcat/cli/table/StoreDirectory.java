@@ -82,7 +82,7 @@ final class StoreDirectory {
                         .anyMatch(name -> name.endsWith(".segment"));
     }
 
-    private Path pathOf(SourceSpec source, Supplier<String> clusterId) {
+    private synchronized Path pathOf(SourceSpec source, Supplier<String> clusterId) {
         if (directory == null) {
             directory = usualOf(clusterId.get());
         }

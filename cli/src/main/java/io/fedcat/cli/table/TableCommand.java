@@ -4,7 +4,6 @@ import static io.fedcat.client.Blocking.await;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.cli.support.CatalogCommand;
-import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.InputFile;
@@ -18,17 +17,13 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
-import io.fedcat.model.change.ColumnSpec;
-import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SetLayout;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SetNewFields;
 import io.fedcat.model.change.SourceSpec;
-import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.LaneSet;
-import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.report.HealthList;
 import io.fedcat.model.report.History;
 import io.fedcat.model.report.TableHealth;
@@ -45,12 +40,10 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.TimeSpan;
-import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
-import io.fedcat.stores.core.OwnLocations;
 import io.fedcat.stores.core.SumKeeping;
 import io.fedcat.stores.location.Location;
 import io.fedcat.workers.WorkerContext;
@@ -62,7 +55,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,15 +66,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "table", description = "Create, change and look at tables.")
 public final class TableCommand extends CatalogCommand {
-    /** What {@code table create} reads. */
-    record Definition(
-            TableName table,
-            List<ColumnSpec> columns,
-            @Omittable List<SourceSpec> sources,
-            @Omittable @Nullable UpsertSpec upsert,
-            @Omittable List<String> partitionBy,
-            @Omittable List<String> sortBy) {}
-
     @Command(description = "Create a table from a file such as examples/shipment_events.yaml, or propose such a file.")
     void create(
             @ArgGroup(exclusive = false) @Nullable InputFile file,
@@ -91,6 +74,12 @@ public final class TableCommand extends CatalogCommand {
             @Mixin StoreProbe probe)
             throws IOException {
         if (file == null) {
+            if (proposal.many.areGiven()) {
+                TopicProposals.Written written = proposal.proposeMany();
+                print(written, written.text());
+                written.requireAll();
+                return;
+            }
             ProposalOptions.Proposed proposed = proposal.propose(this::note);
             print(proposed, proposed.definition());
             return;
@@ -98,40 +87,8 @@ public final class TableCommand extends CatalogCommand {
         if (proposal.areGiven()) {
             throw ProposalOptions.misuse();
         }
-        Definition table = file.read(Definition.class);
-        List<SourceSpec> given = stores.asBeforeARestore(catalog(), table.table(), table.sources());
-        if (!given.equals(table.sources())) {
-            note(
-                    "a restore has lost a table of this name, whose locations this one gets. For its rows: fedcat backup export %s DIR"
-                            .formatted(table.table()));
-        }
-        for (SourceSpec source : given) {
-            // If the name is taken, the catalog's refusal says more.
-            if (stores.isUsedLog(source, this::clusterId) && !exists(table.table())) {
-                throw usedLog(source);
-            }
-        }
-        List<SourceSpec> sources = checked(
-                given.stream()
-                        .map(source -> stores.resolve(source, this::clusterId))
-                        .toList(),
-                probe);
-        List<String> attached = sources.stream()
-                .filter(source -> source.snapshot() != null)
-                .map(SourceSpec::location)
-                .toList();
-        sources.forEach(source -> requireOwnLocation(source, locations -> attached));
-        report(
-                save(Commit.of(
-                        user(),
-                        new CreateTable(
-                                table.table(),
-                                table.columns(),
-                                sources.stream().map(probe::marked).toList(),
-                                table.upsert(),
-                                table.partitionBy(),
-                                table.sortBy()))),
-                "Created " + table.table());
+        TableDefinition table = file.read(TableDefinition.class);
+        report(save(Commit.of(user(), newSources(stores, probe).creationOf(table))), "Created " + table.table());
         NamePlating.post(catalog(), StoreSettings.ofThisProcess(), table.table());
     }
 
@@ -170,8 +127,16 @@ public final class TableCommand extends CatalogCommand {
     }
 
     @Command(description = "Show a table's columns and sources.")
-    void show(@Parameters(paramLabel = "TABLE") TableName name) {
+    void show(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Option(names = "--yaml", description = "Print its definition, as 'table create' and 'apply' read it.")
+                    boolean yaml) {
         Table table = catalog().cut(name).join().table();
+        if (yaml) {
+            TableDefinition definition = TableDefinition.of(table);
+            print(definition, DefinitionText.of(definition));
+            return;
+        }
         print(
                 table,
                 TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table)
@@ -228,14 +193,15 @@ public final class TableCommand extends CatalogCommand {
         SourceSpec read = file.read(SourceSpec.class);
         SourceSpec given = stores.asBeforeARestore(catalog(), name, read);
         if (stores.isUsedLog(given, this::clusterId)) {
-            throw usedLog(given);
+            throw NewSources.usedLog(given);
         }
-        SourceSpec source =
-                checked(List.of(stores.resolve(given, this::clusterId)), probe).get(0);
+        SourceSpec source = newSources(stores, probe)
+                .checked(List.of(stores.resolve(given, this::clusterId)))
+                .get(0);
         Map<Integer, Long> firstNew = requireNonNullElse(newFrom, Map.of());
         boolean keepsMarks = await(catalog().clock()).level().has(FormatLevel.LEVEL_14);
         Outcome<Receipt.Committed> outcome = editor(notice).edit(name, firstNew, table -> {
-            requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
+            NewSources.requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
             SourceSpec marked = probe.marked(source);
             try (Stores opened = new Stores()) {
                 new AttachmentGaps(WorkerContext.of(catalog(), opened, name, "attach"), table).noteBefore(marked);
@@ -553,41 +519,8 @@ public final class TableCommand extends CatalogCommand {
         print(retention, TableText.retention(retention));
     }
 
-    private List<SourceSpec> checked(List<SourceSpec> sources, StoreProbe probe) {
-        probe.require(sources);
-        return probe.skipped ? sources : sources.stream().map(this::completed).toList();
-    }
-
-    /** A log on a server says how many lanes it has and where they start, and what could go wrong. */
-    private SourceSpec completed(SourceSpec source) {
-        Optional<ExistingLog> log =
-                source.kind() == SourceKind.LOG ? Stores.inspectLog(source.location()) : Optional.empty();
-        log.ifPresent(existing -> existing.warnings().forEach(warning -> note("warning: " + warning)));
-        return log.map(existing -> existing.complete(source)).orElse(source);
-    }
-
-    /** @param maintained the locations of the table's attached Iceberg tables */
-    private static void requireOwnLocation(SourceSpec source, Function<OwnLocations, List<String>> maintained) {
-        if (source.snapshot() == null) {
-            try (Stores stores = new Stores()) {
-                stores.ownLocations()
-                        .require(
-                                source.name(),
-                                source.kind(),
-                                source.location(),
-                                maintained.apply(stores.ownLocations()));
-            }
-        }
-    }
-
-    /** A log outlives its table. Read again from 0, it would bring old rows back, or fail where it has been trimmed. */
-    private static CommandFailure usedLog(SourceSpec log) {
-        return ExitCode.USAGE.failure("expected a new log at '" + log.location() + "'; found one whose records would"
-                + " show in the table. Choose another location or --store-dir, or give its absolute path to read them");
-    }
-
-    private boolean exists(TableName name) {
-        return TableNames.in(catalog(), name.namespace()).anyMatch(name::equals);
+    private NewSources newSources(StoreDirectory stores, StoreProbe probe) {
+        return new NewSources(catalog(), stores, probe, this::clusterId, this::note);
     }
 
     private String clusterId() {

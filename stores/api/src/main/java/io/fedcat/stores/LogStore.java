@@ -265,6 +265,11 @@ public interface LogStore extends LaneStore {
             return Optional.empty();
         }
 
+        /** See {@code Stores.listLogs}. */
+        default List<String> list(Location pattern, StoreSettings settings) {
+            throw new StoreException("expected topics, as in kafka://HOST:PORT/PREFIX*; found another kind of log");
+        }
+
         /** See {@code Stores.inspectLog}. */
         default Optional<ExistingLog> inspect(Location location, StoreSettings settings) {
             return Optional.empty();

@@ -384,6 +384,13 @@ public final class Stores implements AutoCloseable {
                 .inspect(location, StoreSettings.ofThisProcess());
     }
 
+    /** The locations of the logs on a server whose names match one in which {@code *} stands for any text. */
+    public static List<String> listLogs(String pattern) {
+        Location location = new Location(pattern);
+        return provider(LogStore.Provider.class, SourceKind.LOG, location)
+                .list(location, StoreSettings.ofThisProcess());
+    }
+
     /** Reads some of the newest records of a log on a server, and changes nothing there. */
     public static LogSample sampleLog(String address) {
         Location location = new Location(address);

@@ -10,6 +10,7 @@ import io.fedcat.stores.location.Address;
 import io.fedcat.stores.location.Location;
 import io.fedcat.stores.location.Tenancy;
 import io.fedcat.stores.propose.LogSample;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -68,6 +69,16 @@ public final class KafkaProvider implements LogStore.Provider {
                 settings,
                 (topic, options) ->
                         new TopicSampler(new WriterSchemas(topic.clients().settings(), topic.name())).sample(topic));
+    }
+
+    @Override
+    public List<String> list(Location pattern, StoreSettings settings) {
+        TopicPattern topics = TopicPattern.of(pattern);
+        return look(
+                topics.example(),
+                settings,
+                (any, options) -> topics.among(any.clients()
+                        .ask("list the topics", admin -> admin.listTopics().names())));
     }
 
     @Override
