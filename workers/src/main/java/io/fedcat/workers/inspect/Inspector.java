@@ -14,22 +14,22 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogStore;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import io.fedcat.workers.Sleep;
 import java.util.Map;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BinaryOperator;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -131,7 +131,11 @@ public final class Inspector extends Worker {
                 .filter(source -> source.move() != null && ranges(source).anyMatch(range -> range.length() > 0))
                 .map(source ->
                         Objects.requireNonNull(source.move()).every().duration().dividedBy(2))
-                .reduce(LONGEST_SLEEP, BinaryOperator.minBy(Comparator.naturalOrder()));
+                .reduce(
+                        unreadFields.values().stream().anyMatch(UnreadFields::isBehind)
+                                ? UnreadFields.EVERY
+                                : LONGEST_SLEEP,
+                        BinaryOperator.minBy(Comparator.naturalOrder()));
         return Optional.of(Sleep.about(atMost).orChangeOf(table));
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class UnreadFields {
     private static final Logger LOG = LoggerFactory.getLogger(UnreadFields.class);
 
-    private static final Duration EVERY = Duration.ofSeconds(10);
+    static final Duration EVERY = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     /** Of more than these, only the newest of each lane are read. */
@@ -46,6 +46,8 @@ final class UnreadFields {
     private LaneVector start = LaneVector.EMPTY;
     private long schemaId;
 
+    private boolean isBehind;
+
     private long dueAtNanos = System.nanoTime();
 
     UnreadFields(WorkerContext context) {
@@ -58,6 +60,8 @@ final class UnreadFields {
         if (schemaId != table.schema().id() || !start.equals(log.lanes().start()) || !found.containsAll(sampled)) {
             update(table, log, sampled);
         }
+        isBehind = schemaId != table.schema().id()
+                || (log.reportsFields() && !seen.equals(log.lanes().end()));
         return found.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Concern.of(
@@ -71,6 +75,11 @@ final class UnreadFields {
                                                 .collect(Collectors.joining(", ")),
                                         found.size() > MOST_NAMED ? " and more" : "",
                                         table.name())));
+    }
+
+    /** Whether the last round left a sample or the note for a later one. */
+    boolean isBehind() {
+        return isBehind;
     }
 
     private void update(Table table, Source log, Set<String> sampled) {
@@ -94,10 +103,10 @@ final class UnreadFields {
                 .filter(range -> range.length() > 0)
                 .toList();
         seen = log.lanes().end();
-        dueAtNanos = System.nanoTime() + EVERY.toNanos();
         if (grown.isEmpty()) {
             return Set.of();
         }
+        dueAtNanos = System.nanoTime() + EVERY.toNanos();
         double share = (double) MOST_RECORDS
                 / grown.stream().mapToLong(LaneRange::length).sum();
         List<LaneRange> newest = grown.stream()
