@@ -184,8 +184,9 @@ class TopicChangesLongIT extends OnALog {
         kafka.topics().create(name, 1, Map.of());
         create(topic, "lanes: 1");
         ingest("log", 0, 10).text();
-        String holds = "fedcat-holds." + name;
-        assertThat(admin.describeTopics(List.of(holds)).allTopicNames().get().values())
+        run("table trim @ --yes").text();
+        List<String> holds = List.of("fedcat-holds", "fedcat-holds." + name);
+        assertThat(admin.describeTopics(holds).allTopicNames().get().values())
                 .allMatch(found -> found.partitions().get(0).replicas().size() == 3);
 
         TopicChangesLongIT frail = new TopicChangesLongIT();

@@ -10,10 +10,12 @@ import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import io.fedcat.stores.propose.LogSample;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +32,15 @@ public interface LogStore extends LaneStore {
      * @return for each lane, the position below which records may be gone. The table must publish none of those.
      */
     LaneVector join(long schemaId, int lanes);
+
+    /**
+     * As {@link #join} or {@link #rejoin}, but the hold may go on boards that many logs share.
+     *
+     * @param mayShare tells whether all the table's workers know of those. Releases before format level 18 do not.
+     */
+    default LaneVector join(long schemaId, int lanes, boolean hasPublished, BooleanSupplier mayShare) {
+        return hasPublished ? rejoin(schemaId, lanes) : join(schemaId, lanes);
+    }
 
     /**
      * Lets collectors trim the log, until its holds are lost. The table must have joined it.
@@ -268,6 +279,17 @@ public interface LogStore extends LaneStore {
         /** See {@code Stores.listLogs}. */
         default List<String> list(Location pattern, StoreSettings settings) {
             throw new StoreException("expected topics, as in kafka://HOST:PORT/PREFIX*; found another kind of log");
+        }
+
+        /**
+         * Sees that a table has its hold on boards that many logs share, and does not block. All the table's workers must know of those.
+         *
+         * @param needsPublisher is called if only {@link LogStore#join} can do that. It must not block.
+         * @return what ends this, though not the hold
+         */
+        default Runnable keepJoined(Tenancy tenancy, StoreSettings settings, long schemaId, Runnable needsPublisher) {
+            needsPublisher.run();
+            return () -> {};
         }
 
         /** See {@code Stores.inspectLog}. */

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
@@ -337,11 +338,24 @@ public final class Stores implements AutoCloseable {
 
     /** Gives the table a hold on a log as of a version, by {@link LogStore#join} or {@link LogStore#rejoin}, and returns the floor. */
     public LaneVector join(Table table, Source log, long version) {
-        int lanes = log.lanes().count();
+        return join(table, log, version, () -> false);
+    }
+
+    /** @param mayShare see {@link LogStore#join(long, int, boolean, BooleanSupplier)}. A hold that lies on a shared board stays there without it. */
+    public LaneVector join(Table table, Source log, long version, BooleanSupplier mayShare) {
         // Only the publish of a process that has joined records a revision.
-        return log.lanes().revision().size() > 0
-                ? log(table, log).rejoin(version, lanes)
-                : log(table, log).join(version, lanes);
+        return log(table, log).join(version, log.lanes().count(), log.lanes().revision().size() > 0, mayShare);
+    }
+
+    /** See {@link LogStore.Provider#keepJoined}. It opens no store, and leaves every failure for a publisher to meet. */
+    public Runnable keepJoined(Table table, Source log, Runnable needsPublisher) {
+        try {
+            Tenancy tenancy = Tenancy.of(table, log);
+            return ((LogStore.Provider) providerOf(tenancy)).keepJoined(tenancy, settings, table.schema().id(), needsPublisher);
+        } catch (RuntimeException | LinkageError e) {
+            needsPublisher.run();
+            return () -> {};
+        }
     }
 
     /** See {@link Store#vacate}. */

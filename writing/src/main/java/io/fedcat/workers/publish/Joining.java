@@ -1,10 +1,12 @@
 package io.fedcat.workers.publish;
 
 import io.fedcat.data.error.MissingDataException;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogErrors;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.location.Tenancy;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
@@ -27,7 +29,7 @@ public final class Joining {
             new TableClient(context).retention();
             context.stores().takeOverIfRestored(table, log);
         }
-        LaneVector floor = context.stores().join(table, log, table.schema().id());
+        LaneVector floor = context.stores().join(table, log, table.schema().id(), () -> !new TableClient(context).clock().isInherited(table));
         noteAttachment(context, table, log);
         if (laneBelow(floor, log).isEmpty()) {
             return;
@@ -38,6 +40,21 @@ public final class Joining {
             throw new LogErrors(Tenancy.of(table, now))
                     .deleted(lane, now.lanes().end().get(lane), floor.get(lane));
         });
+    }
+
+    /**
+     * Has a log joined in the background, together with others, for a table whose publisher may sleep for long.
+     *
+     * @param needsPublisher is called if only {@link #join} can do it, perhaps at once. It must not block.
+     * @return what ends that, though not the hold
+     */
+    public static Runnable keepJoined(Stores stores, Clock clock, Table table, Source log, Runnable needsPublisher) {
+        // A restored table may be in quarantine, and must take its log over.
+        if (clock.isInherited(table) || table.restoredAt() > 0) {
+            needsPublisher.run();
+            return () -> {};
+        }
+        return stores.keepJoined(table, log, needsPublisher);
     }
 
     private static void noteAttachment(WorkerContext context, Table table, Source log) {

@@ -9,6 +9,7 @@ import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.ProgressList;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.request.Commit;
@@ -55,6 +56,10 @@ public final class TableClient {
     /** The catalog's newest version. */
     public long version() {
         return await(context.client().clock()).version();
+    }
+
+    public Clock clock() {
+        return await(context.client().clock());
     }
 
     public FormatLevel level() {

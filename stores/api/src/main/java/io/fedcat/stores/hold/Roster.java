@@ -16,6 +16,7 @@ import java.util.function.Predicate;
  * <p>It also remembers the tables that have left, so that a hold which has ended is not taken for one that was lost.
  */
 record Roster(Board board) {
+    static final String ENTRY = "table-";
     private static final String LEFT = "left-";
 
     /** Begins the name of a note that the roster was begun after both boards were lost, and may lack tables. */
@@ -45,7 +46,7 @@ record Roster(Board board) {
         own.keySet().removeAll(leavings.keySet());
         long listed = own.values().stream().mapToLong(Entry::version).max().orElse(-1);
         if (listed < since) {
-            board.post("table-" + UUID.randomUUID(), Json.write(entry));
+            board.post(ENTRY + UUID.randomUUID(), Json.write(entry));
             removeAll(own);
         }
         // An earlier release would take the note of an earlier stay for this one's, and write none.

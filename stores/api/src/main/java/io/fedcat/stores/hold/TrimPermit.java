@@ -33,6 +33,11 @@ record TrimPermit(Board board) {
                 && names.stream().noneMatch(name -> name.startsWith(WITHDRAWN));
     }
 
+    /** Whether a note of this name could be part of a permit, or imply one. */
+    static boolean mayFollowFrom(String name) {
+        return name.startsWith(ANSWER) || isImpliedBy(Set.of(name));
+    }
+
     /** @param notes one reading of the board */
     boolean isAmong(Map<String, byte[]> notes) {
         Collection<Long> places = placesIn(notes).values();

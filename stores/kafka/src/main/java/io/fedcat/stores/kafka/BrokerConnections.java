@@ -188,6 +188,27 @@ final class BrokerConnections implements AutoCloseable {
         return found;
     }
 
+    /**
+     * One reply's batches of a partition from an offset on, whether their transactions have ended or not.
+     *
+     * @throws KafkaException for the partition's error
+     */
+    FetchResponseData.PartitionData fetch(Leader leader, long offset, int bytes, ExpansionLimit limit) {
+        FetchRequest.PartitionData wanted = new FetchRequest.PartitionData(
+                leader.topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, bytes, leader.epoch);
+        FetchResponse response = (FetchResponse) send(
+                leader.node,
+                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 1, Map.of(leader.partition, wanted)));
+        response.error().maybeThrow();
+        limit.cut(response);
+        FetchResponseData.PartitionData found = response.data().responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .findFirst()
+                .orElseThrow(() -> new OffsetNotAvailableException("the leader gave nothing of " + leader.partition));
+        Errors.forCode(found.errorCode()).maybeThrow();
+        return found;
+    }
+
     private static int withinAReply(long bytes) {
         return (int) Math.max(1, Math.min(bytes, MAX_RESPONSE_BYTES));
     }

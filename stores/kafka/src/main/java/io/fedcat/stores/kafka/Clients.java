@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One log's way to its {@link Cluster}. It remembers an outage for itself alone, so that a topic without a leader fails no other's calls. */
 final class Clients implements AutoCloseable {
-    private final SharedClients.Lease<Cluster> lease;
+    private final SharedClients.@Nullable Lease<Cluster> lease;
     private final Cluster cluster;
     private final Outage outage = new Outage();
 
@@ -33,6 +33,16 @@ final class Clients implements AutoCloseable {
     Clients(Address address, Map<String, String> settings) {
         this.lease = Cluster.lease(address.hosts(), settings);
         this.cluster = lease.client();
+    }
+
+    /** For a part of the cluster itself, which must not keep it open. */
+    Clients(Cluster cluster) {
+        this.lease = null;
+        this.cluster = cluster;
+    }
+
+    SharedBoards sharedBoards() {
+        return cluster.sharedBoards();
     }
 
     Map<String, String> settings() {
@@ -164,6 +174,8 @@ final class Clients implements AutoCloseable {
 
     @Override
     public void close() {
-        lease.close();
+        if (lease != null) {
+ lease.close();
+}
     }
 }

@@ -59,6 +59,7 @@ final class Cluster {
     private final String hosts;
     private final Map<String, String> settings;
     private final RegistryClient registry;
+    private final SharedBoards sharedBoards = new SharedBoards(new Clients(this));
     private final Spares<Consumer<byte[], byte[]>> idle = new Spares<>(MOST_IDLE_CONSUMERS, this::discard);
 
     /** Those that have been lent since the last step of the clock. */
@@ -89,6 +90,10 @@ final class Cluster {
 
     Map<String, String> settings() {
         return settings;
+    }
+
+    SharedBoards sharedBoards() {
+        return sharedBoards;
     }
 
     RegistryClient registry() {
@@ -225,6 +230,7 @@ final class Cluster {
 
     private synchronized void close() {
         closed = true;
+        sharedBoards.close();
         ClockSteps.remove(onClockStep);
         idle.close();
         BrokerConnections made = connections;

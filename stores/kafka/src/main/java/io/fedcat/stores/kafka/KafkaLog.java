@@ -19,12 +19,10 @@ import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
-import io.fedcat.stores.hold.MirroredFloors;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.location.Tenancy;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +32,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -55,7 +54,7 @@ final class KafkaLog implements LogStore {
     private final Clients clients;
     private final Topic topic;
     private final TopicChecks checks;
-    private final Map<Uuid, TopicBoard> boardsByTopicId = new ConcurrentHashMap<>();
+    private final Map<Uuid, LogBoards> boardsByTopicId = new ConcurrentHashMap<>();
     private final BoardReadings readings;
     private final WriterSchemas schemas;
     private final RangeFetch rangeFetch;
@@ -80,21 +79,24 @@ final class KafkaLog implements LogStore {
 
     @Override
     public LaneVector join(long schemaId, int lanes) {
-        TopicDescription description = checks.requireSameTopic();
-        boardOf(description).createIfAbsent(description);
-        return takeHold(description, schemaId, lanes);
+        return join(schemaId, lanes, false, () -> false);
     }
 
     @Override
     public LaneVector rejoin(long schemaId, int lanes) {
-        TopicDescription description = checks.requireSameTopic();
-        holds(description).keepAllIfForgotten(tenancy.table(), schemaId);
-        return takeHold(description, schemaId, lanes);
+        return join(schemaId, lanes, true, () -> false);
     }
 
-    private LaneVector takeHold(TopicDescription description, long schemaId, int lanes) {
+    @Override
+    public LaneVector join(long schemaId, int lanes, boolean hasPublished, BooleanSupplier mayShare) {
+        TopicDescription description = checks.requireSameTopic();
         TopicPolicy.of(topic);
-        return orTopicStarts(description, holds(description).take(tenancy.table(), schemaId, lanes));
+        LogBoards boards = boardsOf(description);
+        return orTopicStarts(
+                description,
+                !options.trims() && boards.joinShared(schemaId, mayShare)
+                        ? LaneVector.zeros(lanes)
+                        : boards.holds().takeOwn(tenancy.table(), schemaId, lanes, hasPublished));
     }
 
     @Override
@@ -109,15 +111,15 @@ final class KafkaLog implements LogStore {
 
     @Override
     public boolean permitTrimming(Predicate<List<Holder>> areAll) {
-        return holds(checks.requireSameTopic()).permitTrimming(areAll);
+        return boardsOf(checks.requireSameTopic()).holds().forTrimming().permitTrimming(areAll);
     }
 
     @Override
     public LaneVector heldFrom(int lanes, long takenBy) {
-        TopicDescription description = checks.requireSameTopic();
-        return boardOf(description).exists()
-                ? holds(description).heldFrom(tenancy.table(), lanes, takenBy)
-                : floor(lanes);
+        return boardsOf(checks.requireSameTopic())
+                .holds().ifMade()
+                .map(holds -> holds.heldFrom(tenancy.table(), lanes, takenBy))
+                .orElseGet(() -> floor(lanes));
     }
 
     @Override
@@ -125,7 +127,7 @@ final class KafkaLog implements LogStore {
         TopicDescription description = checks.requireSameTopic();
         return orTopicStarts(
                 description,
-                boardOf(description).exists() ? holds(description).floors().floor(lanes) : LaneVector.zeros(lanes));
+                boardsOf(description).areOwn() ? holds(description).floors().floor(lanes) : LaneVector.zeros(lanes));
     }
 
     @Override
@@ -168,33 +170,14 @@ final class KafkaLog implements LogStore {
         return Math.min(lanes, checks.requireSameTopic().partitions().size());
     }
 
-    /** A topic that no table has joined has no board yet. */
     @Override
     public Board noticeBoard() {
-        TopicDescription description = checks.requireSameTopic();
-        TopicBoard board = boardOf(description);
-        return new Board() {
-            @Override
-            public Map<String, byte[]> read() {
-                return board.readIfMade();
-            }
-
-            @Override
-            public void post(String name, byte[] note) {
-                board.createIfAbsent(description);
-                board.post(name, note);
-            }
-
-            @Override
-            public void remove(Collection<String> names) {
-                board.remove(names);
-            }
-        };
+        return boardsOf(checks.requireSameTopic()).noticeBoard();
     }
 
     @Override
     public Board board() {
-        return new TopicBoard(topic, checks.requireSameTopic().topicId(), readings);
+        return boardsOf(checks.requireSameTopic()).board();
     }
 
     @Override
@@ -372,23 +355,27 @@ final class KafkaLog implements LogStore {
             return 0;
         }
         TopicDescription description = checks.requireSameTopic();
-        if (!boardOf(description).exists() && start.equals(tenancy.attachedAt(retention))) {
+        LogBoards boards = boardsOf(description);
+        Optional<Holds> made = boards.holds().ifMade();
+        if (made.isEmpty() && start.equals(tenancy.attachedAt(retention))) {
             // The table may not have joined the log yet, and it has nothing to let go of.
             return 0;
         }
-        Holds holds = holds(description);
-        if (published.revision().size() > 0) {
+        Holds holds = made.orElseGet(boards.holds()::present);
+        boolean areOwn = made.isEmpty() || boards.areOwn();
+        // Shared boards have no permit that could outlive a lost hold.
+        if (areOwn && published.revision().size() > 0) {
             holds.keepAllIfForgotten(tenancy.table(), retention.version());
         }
         holds.move(tenancy.table(), retention.version(), start, published);
-        if (!options.trims() || boardOf(description).frailty(description).isPresent()) {
+        if (!options.trims() || !areOwn || boards.frailty(description).isPresent()) {
             return 0;
         }
         int partitions = description.partitions().size();
         LaneVector limit = trimLimit(description, retention).below();
         long bytes = topic.starts(partitions).hasReached(limit)
                 ? 0
-                : new TopicTrim(topic, checks).below(holds.trimmable(limit));
+                : new TopicTrim(topic, checks).below(boards.holds().forTrimming().trimmable(limit));
         holds.floors().removeFloorsReachedBy(topic.starts(partitions));
         return bytes;
     }
@@ -470,12 +457,13 @@ final class KafkaLog implements LogStore {
             return List.of();
         }
         TopicDescription description = checks.requireSameTopic();
-        TopicBoard board = boardOf(description);
-        return board.exists()
-                ? board.frailty(description)
-                        .map(List::of)
-                        .orElseGet(() -> trimLimit(description, retention).withheld())
-                : List.of();
+        LogBoards boards = boardsOf(description);
+        if (boards.holds().ifMade().isEmpty()) {
+            return List.of();
+        }
+        return (boards.areOwn() ? boards.frailty(description) : Optional.<String>empty())
+                .map(List::of)
+                .orElseGet(() -> trimLimit(description, retention).withheld());
     }
 
     @Override
@@ -494,16 +482,15 @@ final class KafkaLog implements LogStore {
     }
 
     private Holds holds(TopicDescription description) {
-        RosterTopic roster = new RosterTopic(topic, description, readings);
-        return new Holds(new MirroredFloors(boardOf(description), roster.ofFloors()), roster, tenancy.catalogId());
+        return boardsOf(description).holds().present();
     }
 
     private CopyProofs proofs(TopicDescription description) {
         return new CopyProofs(holds(description), tenancy, this::check);
     }
 
-    private TopicBoard boardOf(TopicDescription description) {
-        return boardsByTopicId.computeIfAbsent(description.topicId(), id -> new TopicBoard(topic, id, readings));
+    private LogBoards boardsOf(TopicDescription description) {
+        return boardsByTopicId.computeIfAbsent(description.topicId(), id -> new LogBoards(tenancy, topic, description, readings));
     }
 
     private TopicPolicy recentPolicy() {

@@ -6,6 +6,7 @@ import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogWatch;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.hold.FirstHold;
 import io.fedcat.stores.location.Address;
 import io.fedcat.stores.location.Location;
 import io.fedcat.stores.location.Tenancy;
@@ -45,6 +46,22 @@ public final class KafkaProvider implements LogStore.Provider {
             Location location, StoreSettings settings, LaneBounds published, LogWatch.Listener listener) {
         return Optional.of(
                 Watcher.watch(Address.of(location, TopicOptions.NAMES), settings.at(location), published, listener));
+    }
+
+    @Override
+    public Runnable keepJoined(Tenancy tenancy, StoreSettings settings, long schemaId, Runnable needsPublisher) {
+        Address address = Address.of(tenancy.location(), TopicOptions.NAMES);
+        if (TopicOptions.of(address).trims()) {
+            return LogStore.Provider.super.keepJoined(tenancy, settings, schemaId, needsPublisher);
+        }
+        Clients clients = new Clients(address, settings.at(tenancy.location()));
+        SharedBoards.Joiner joiner = new SharedBoards.Joiner(
+                address.name(), tenancy.source(), new FirstHold(tenancy.catalogId(), tenancy.table(), schemaId), () -> true);
+        clients.sharedBoards().keeper().keep(joiner, needsPublisher);
+        return () -> {
+            clients.sharedBoards().keeper().forget(joiner);
+            clients.close();
+        };
     }
 
     @Override

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * made again unasked.
  */
 final class TopicBoard implements Board {
+    private static final String NAME_PREFIX = "fedcat-holds.";
     private static final String COMPACT = "compact";
     private static final String CLEANUP_POLICY = "cleanup.policy";
     private static final String MIN_IN_SYNC = "min.insync.replicas";
@@ -62,7 +63,7 @@ final class TopicBoard implements Board {
     private long seen;
 
     TopicBoard(Topic log, Uuid topicId, BoardReadings readings) {
-        this(log, topicId + "/", "fedcat-holds.", readings);
+        this(log, topicId + "/", NAME_PREFIX, readings);
     }
 
     TopicBoard(Topic log, String keyPrefix, String namePrefix, BoardReadings readings) {
@@ -184,20 +185,35 @@ final class TopicBoard implements Board {
         if (exists()) {
             return;
         }
+        create(topic.clients(), topic.name(), replicasOf(ofLog), log.config().get(MIN_IN_SYNC).value());
+        known = topic.describe().topicId();
+    }
+
+    static String nameFor(String log) {
+        return NAME_PREFIX + log;
+    }
+
+    /** Creates a board's topic, unless another process just has. */
+    static void create(Clients clients, String name, int replicas, String leastInSync) {
         Map<String, String> config = new HashMap<>(CONFIG);
-        config.put(MIN_IN_SYNC, log.config().get(MIN_IN_SYNC).value());
-        NewTopic board = new NewTopic(topic.name(), 1, (short) replicasOf(ofLog)).configs(config);
-        Clients clients = topic.clients();
+        config.put(MIN_IN_SYNC, leastInSync);
+        NewTopic board = new NewTopic(name, 1, (short) replicas).configs(config);
         try {
-            clients.ask(
-                    "create " + topic.name(),
-                    admin -> admin.createTopics(List.of(board)).all());
+            clients.change("create " + name, admin -> admin.createTopics(List.of(board)).all());
         } catch (StoreException e) {
             if (!(e.getCause() instanceof TopicExistsException)) {
                 throw e;
             }
         }
-        known = topic.describe().topicId();
+    }
+
+    static void requireCompacted(Topic board) {
+        String policy = board.config().get(CLEANUP_POLICY).value();
+        if (!COMPACT.equals(policy)) {
+            throw new StoreException(
+                    "expected '%s' to have cleanup.policy=compact, so that it keeps the tables' holds; found '%s'. Set it"
+                            .formatted(board.name(), policy));
+        }
     }
 
     /** Says, for people, why the board could be lost in a fault that the log survives, if it could. */
@@ -217,12 +233,7 @@ final class TopicBoard implements Board {
         if (known != null && !known.equals(found.topicId())) {
             throw lost("that it was created again");
         }
-        String policy = topic.config().get(CLEANUP_POLICY).value();
-        if (!COMPACT.equals(policy)) {
-            throw new StoreException(
-                    "expected '%s' to have cleanup.policy=compact, so that it keeps the tables' holds; found '%s'. Set it"
-                            .formatted(topic.name(), policy));
-        }
+        requireCompacted(topic);
         if (topic.offset(0, OffsetSpec.earliest()) > 0) {
             throw lost("that its first records were deleted");
         }
