@@ -348,10 +348,9 @@ public final class Stores implements AutoCloseable {
     }
 
     /** See {@link LogStore.Provider#keepJoined}. It opens no store, and leaves every failure for a publisher to meet. */
-    public Runnable keepJoined(Table table, Source log, Runnable needsPublisher) {
+    public Runnable keepJoined(Tenancy tenancy, long schemaId, Runnable needsPublisher) {
         try {
-            Tenancy tenancy = Tenancy.of(table, log);
-            return ((LogStore.Provider) providerOf(tenancy)).keepJoined(tenancy, settings, table.schema().id(), needsPublisher);
+            return ((LogStore.Provider) providerOf(tenancy)).keepJoined(tenancy, settings, schemaId, needsPublisher);
         } catch (RuntimeException | LinkageError e) {
             needsPublisher.run();
             return () -> {};

@@ -1,7 +1,9 @@
 package io.fedcat.workers.pool;
 
 import io.fedcat.client.HeldClaim;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.Concern;
+import io.fedcat.workers.publish.Joining;
 import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.table.Source;
@@ -171,6 +173,18 @@ final class PooledTable implements Job.Owner {
         if (findings.isEmpty() || plans.isEmpty()) {
             boolean isInspectedLater = jobs().anyMatch(job -> job.kind() == JobKind.INSPECT && job.nap() != null);
             findings = isInspectedLater ? Inspector.findingsOf(table) : List.of();
+        }
+    }
+
+    /** Sees that its logs are joined although their publishers sleep. Call it after {@link #run}. */
+    void join(Table table, Clock clock) {
+        for (WatchedLog log : logs) {
+            Joining.keepJoined(
+                    context.stores(),
+                    clock,
+                    table,
+                    table.source(log.name()),
+                    () -> started.forEach(each -> wakeIf(each.job.kind() == JobKind.PUBLISH, each.job)));
         }
     }
 

@@ -7,6 +7,7 @@ import io.fedcat.client.HeldClaim;
 import io.fedcat.data.disk.Disk;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.TableList;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -91,6 +93,7 @@ public final class WorkerPool implements AutoCloseable {
     private final GuestTables guests;
     private final Reporter reporter;
     private int claimsAtOnce = FEWEST_CLAIMS_AT_ONCE;
+    private @Nullable Clock clock;
     private boolean hasJustListed;
     private long tendAtNanos = System.nanoTime();
     private long reportAtNanos = System.nanoTime() + Reporter.EVERY.toNanos();
@@ -167,6 +170,9 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Brings the pool a step closer to the catalog. Returns whether more is to be done at once. */
     private boolean look() {
+        if (clock == null) {
+            clock = await(client.clock());
+        }
         for (HeldClaim claim = lostClaims.poll(); claim != null; claim = lostClaims.poll()) {
             PooledTable pooled = held.get(claim.claim().table());
             if (pooled != null && pooled.isHeldBy(claim)) {
@@ -314,7 +320,8 @@ public final class WorkerPool implements AutoCloseable {
                         .filter(table -> table.pool != null && !held.containsKey(table.name))
                         .map(table -> table.name)
                         .toList());
-        scheduler.wakeUpTo(await(client.clock()).horizon());
+        clock = await(client.clock());
+        scheduler.wakeUpTo(clock.horizon());
     }
 
     /** Returns how many it has got. */
@@ -413,6 +420,7 @@ public final class WorkerPool implements AutoCloseable {
         boolean admitted = lanes.admit(table);
         pooled.setDeclined(!admitted);
         pooled.run(table, admitted ? JobPlan.of(table, cores, options.inbox(), directory.size()) : List.of());
+        pooled.join(table, Objects.requireNonNull(clock));
     }
 
     private void report() {

@@ -43,18 +43,19 @@ public final class Joining {
     }
 
     /**
-     * Has a log joined in the background, together with others, for a table whose publisher may sleep for long.
+     * Has a log joined in the background, together with others, for as long as this process watches it. Its publisher may then sleep from the start.
      *
      * @param needsPublisher is called if only {@link #join} can do it, perhaps at once. It must not block.
-     * @return what ends that, though not the hold
      */
-    public static Runnable keepJoined(Stores stores, Clock clock, Table table, Source log, Runnable needsPublisher) {
+    public static void keepJoined(Stores stores, Clock clock, Table table, Source log, Runnable needsPublisher) {
         // A restored table may be in quarantine, and must take its log over.
         if (clock.isInherited(table) || table.restoredAt() > 0) {
             needsPublisher.run();
-            return () -> {};
+            return;
         }
-        return stores.keepJoined(table, log, needsPublisher);
+        Tenancy tenancy = Tenancy.of(table, log);
+        long schemaId = table.schema().id();
+        stores.watches().accompany(table.name(), log.name(), () -> stores.keepJoined(tenancy, schemaId, needsPublisher));
     }
 
     private static void noteAttachment(WorkerContext context, Table table, Source log) {

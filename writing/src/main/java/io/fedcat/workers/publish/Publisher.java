@@ -32,8 +32,6 @@ public final class Publisher extends Worker {
     /** A first round joins the log and checks it in full. For thousands of logs at once, that would hold up those that have events. */
     private static final int MOST_BEGUN_AT_ONCE = 200;
 
-    private static final Duration BETWEEN_JOINS = Duration.ofMillis(20);
-
     private final TableClient catalog;
     private final String source;
     private final Seats seats;
@@ -60,15 +58,13 @@ public final class Publisher extends Worker {
         this.means = new Publishing.Means(segments, resolver, vigil, seats::observe);
     }
 
-    /** @param tables how many the pools share */
+    /**
+     * For a pool that has the log {@linkplain Joining#keepJoined joined} meanwhile.
+     *
+     * @param tables how many the pools share
+     */
     public static Optional<Sleep> firstSleep(Source log, int tables) {
-        if (tables <= MOST_BEGUN_AT_ONCE) {
-            return Optional.empty();
-        }
-        // Only the publish of a process that has joined records a revision.
-        boolean hasJoined = log.lanes().revision().size() > 0;
-        return Optional.of(Sleep.about(hasJoined ? LONGEST_SLEEP : BETWEEN_JOINS.multipliedBy(tables))
-                .orGrowthOf(log.name()));
+        return tables <= MOST_BEGUN_AT_ONCE ? Optional.empty() : Optional.of(Sleep.about(LONGEST_SLEEP).orGrowthOf(log.name()));
     }
 
     @Override

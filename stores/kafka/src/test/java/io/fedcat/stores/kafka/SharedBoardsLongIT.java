@@ -19,6 +19,7 @@ import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.location.Address;
 import io.fedcat.stores.location.Location;
+import io.fedcat.stores.location.Tenancy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -285,7 +286,7 @@ class SharedBoardsLongIT {
     }
 
     private void keepJoined(Stores pool, Fixture table, Set<Fixture> leftOver) {
-        Runnable end = pool.keepJoined(table.table(), table.source(), () -> leftOver.add(table));
+        Runnable end = pool.keepJoined(Tenancy.of(table.table(), table.source()), 1, () -> leftOver.add(table));
         opened.add(end::run);
     }
 

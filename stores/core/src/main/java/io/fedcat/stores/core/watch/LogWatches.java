@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LogWatch}es of one {@code Stores}. A log is watched by its provider if that can, and is polled otherwise. Watches follow new settings. */
@@ -54,6 +55,18 @@ public final class LogWatches implements AutoCloseable {
     /** The newest watch of this log that is still open. Publishers tell it what they publish. */
     public Optional<LogWatch> of(TableName table, String source) {
         return Optional.ofNullable(watches.get(new Key(table, source)));
+    }
+
+    /**
+     * Begins something that lasts as long as the newest watch of this log, unless that has one. It is begun anew with new settings.
+     *
+     * @param begin must not block, and gives what ends it
+     */
+    public void accompany(TableName table, String source, Supplier<Runnable> begin) {
+        Following watch = watches.get(new Key(table, source));
+        if (watch != null) {
+            watch.accompany(begin);
+        }
     }
 
     @Override
@@ -125,6 +138,8 @@ public final class LogWatches implements AutoCloseable {
         private long publishedVersion;
         private Map<String, String> ownSettings = Map.of();
         private @Nullable LogWatch watch;
+        private @Nullable Supplier<Runnable> beginCompanion;
+        private Runnable endCompanion = () -> {};
         private boolean isClosed;
 
         Following(Tenancy tenancy, LaneBounds published, long version, Listener listener) {
@@ -146,6 +161,17 @@ public final class LogWatches implements AutoCloseable {
                 if (old != null) {
                     old.close();
                 }
+                if (beginCompanion != null) {
+                    endCompanion.run();
+                    endCompanion = beginCompanion.get();
+                }
+            }
+        }
+
+        synchronized void accompany(Supplier<Runnable> begin) {
+            if (!isClosed && beginCompanion == null) {
+                beginCompanion = begin;
+                endCompanion = begin.get();
             }
         }
 
@@ -186,6 +212,8 @@ public final class LogWatches implements AutoCloseable {
         @Override
         public synchronized void close() {
             isClosed = true;
+            endCompanion.run();
+            endCompanion = () -> {};
             watches.remove(key, this);
             if (watch != null) {
                 watch.close();
