@@ -32,7 +32,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
@@ -40,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -344,7 +344,8 @@ public final class Stores implements AutoCloseable {
     /** @param mayShare see {@link LogStore#join(long, int, boolean, BooleanSupplier)}. A hold that lies on a shared board stays there without it. */
     public LaneVector join(Table table, Source log, long version, BooleanSupplier mayShare) {
         // Only the publish of a process that has joined records a revision.
-        return log(table, log).join(version, log.lanes().count(), log.lanes().revision().size() > 0, mayShare);
+        return log(table, log)
+                .join(version, log.lanes().count(), log.lanes().revision().size() > 0, mayShare);
     }
 
     /** See {@link LogStore.Provider#keepJoined}. It opens no store, and leaves every failure for a publisher to meet. */

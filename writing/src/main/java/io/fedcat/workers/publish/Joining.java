@@ -29,7 +29,12 @@ public final class Joining {
             new TableClient(context).retention();
             context.stores().takeOverIfRestored(table, log);
         }
-        LaneVector floor = context.stores().join(table, log, table.schema().id(), () -> !new TableClient(context).clock().isInherited(table));
+        LaneVector floor = context.stores()
+                .join(
+                        table,
+                        log,
+                        table.schema().id(),
+                        () -> !new TableClient(context).clock().isInherited(table));
         noteAttachment(context, table, log);
         if (laneBelow(floor, log).isEmpty()) {
             return;
@@ -55,7 +60,8 @@ public final class Joining {
         }
         Tenancy tenancy = Tenancy.of(table, log);
         long schemaId = table.schema().id();
-        stores.watches().accompany(table.name(), log.name(), () -> stores.keepJoined(tenancy, schemaId, needsPublisher));
+        stores.watches()
+                .accompany(table.name(), log.name(), () -> stores.keepJoined(tenancy, schemaId, needsPublisher));
     }
 
     private static void noteAttachment(WorkerContext context, Table table, Source log) {

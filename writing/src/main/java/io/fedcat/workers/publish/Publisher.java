@@ -64,7 +64,9 @@ public final class Publisher extends Worker {
      * @param tables how many the pools share
      */
     public static Optional<Sleep> firstSleep(Source log, int tables) {
-        return tables <= MOST_BEGUN_AT_ONCE ? Optional.empty() : Optional.of(Sleep.about(LONGEST_SLEEP).orGrowthOf(log.name()));
+        return tables <= MOST_BEGUN_AT_ONCE
+                ? Optional.empty()
+                : Optional.of(Sleep.about(LONGEST_SLEEP).orGrowthOf(log.name()));
     }
 
     @Override

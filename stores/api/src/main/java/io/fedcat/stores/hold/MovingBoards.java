@@ -92,7 +92,8 @@ public final class MovingBoards {
 
     /** Copies whatever lies on the shared boards, as a table may have left there that had not yet heard of the log's own. */
     public void finishMove() {
-        if (!areForwarded(shared.holds().read()) || !areForwarded(shared.roster().read())) {
+        if (!areForwarded(shared.holds().read())
+                || !areForwarded(shared.roster().read())) {
             shared.postIfMade(FORWARDED);
         }
         Map<String, byte[]> holds = cargoOf(shared.holds());

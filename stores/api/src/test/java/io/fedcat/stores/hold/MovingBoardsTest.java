@@ -39,7 +39,8 @@ class MovingBoardsTest {
     void nothingIsTrimmedThatATableNeeds(Trouble trouble) {
         int trimmedAmidFaults = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            History history = new History(trouble, new Random(31L * seed + trouble.name().length()));
+            History history =
+                    new History(trouble, new Random(31L * seed + trouble.name().length()));
             assertThatCode(history::play).as("seed %d", seed).doesNotThrowAnyException();
             trimmedAmidFaults += history.logStart > 0 ? 1 : 0;
             assertThatCode(history::settle).as("the end of seed %d", seed).doesNotThrowAnyException();
@@ -211,7 +212,8 @@ class MovingBoardsTest {
                     hasOwn = true;
                     floor = holds().take(table, 1, 1).get(0);
                 } else if (trims || !joinShared()) {
-                    floor = process.takeOwn(table, 1, 1, hasJoined && !trims && hasOwn).get(0);
+                    floor = process.takeOwn(table, 1, 1, hasJoined && !trims && hasOwn)
+                            .get(0);
                 }
                 needs = hasJoined ? needs : Math.max(floor, logStart);
                 hasJoined = true;
@@ -222,7 +224,9 @@ class MovingBoardsTest {
                 if (MovingBoards.areForwarded(sharedHolds.read())) {
                     return false;
                 }
-                if (dice.nextBoolean() && sharedHolds.read().isEmpty() && sharedRoster.read().isEmpty()) {
+                if (dice.nextBoolean()
+                        && sharedHolds.read().isEmpty()
+                        && sharedRoster.read().isEmpty()) {
                     FirstHold first = new FirstHold(catalog, table, 1);
                     sharedRoster.post(first.entry().getKey(), first.entry().getValue());
                     sharedHolds.post(first.hold().getKey(), first.hold().getValue());

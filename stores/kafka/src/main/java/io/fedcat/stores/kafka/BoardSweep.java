@@ -54,15 +54,16 @@ final class BoardSweep {
                 roster.relocate();
                 purge();
             }
-            logs().filter(log -> MovingBoards.haveCargo(holds.notesOf(log)) || MovingBoards.haveCargo(roster.notesOf(log)))
+            logs().filter(log ->
+                            MovingBoards.haveCargo(holds.notesOf(log)) || MovingBoards.haveCargo(roster.notesOf(log)))
                     .forEach(left::add);
         }
         List<LogName> page = new ArrayList<>();
         while (!left.isEmpty() && page.size() < TopicLookup.PAGE) {
             page.add(left.remove());
         }
-        Map<String, TopicLookup.Found> own =
-                lookup.of(page.stream().map(log -> TopicBoard.nameFor(log.topic())).toList());
+        Map<String, TopicLookup.Found> own = lookup.of(
+                page.stream().map(log -> TopicBoard.nameFor(log.topic())).toList());
         for (LogName log : page) {
             TopicLookup.Found board = own.get(TopicBoard.nameFor(log.topic()));
             if (board != null && board.exists() && !gone.contains(log)) {
@@ -75,11 +76,13 @@ final class BoardSweep {
     /** Takes down the notes on the topics that were gone at the last call too. */
     void purge() {
         List<LogName> logs = logs().toList();
-        Map<String, TopicLookup.Found> found = lookup.of(logs.stream().map(LogName::topic).toList());
+        Map<String, TopicLookup.Found> found =
+                lookup.of(logs.stream().map(LogName::topic).toList());
         Set<LogName> now = new HashSet<>();
         for (LogName log : logs) {
             TopicLookup.Found topic = found.get(log.topic());
-            if (topic != null && (topic.isAbsent() || (topic.exists() && !topic.topicId().equals(log.topicId())))) {
+            if (topic != null
+                    && (topic.isAbsent() || (topic.exists() && !topic.topicId().equals(log.topicId())))) {
                 now.add(log);
             }
         }
@@ -93,7 +96,9 @@ final class BoardSweep {
     }
 
     private Stream<LogName> logs() {
-        return Stream.concat(holds.logs().stream(), roster.logs().stream().filter(log -> !holds.logs().contains(log)));
+        return Stream.concat(
+                holds.logs().stream(),
+                roster.logs().stream().filter(log -> !holds.logs().contains(log)));
     }
 
     private void move(LogName log) {
@@ -108,7 +113,9 @@ final class BoardSweep {
                 }
             }
         } catch (StoreException e) {
-            LOG.log(System.Logger.Level.WARNING, "Could not move the holds on '%s' to its own board: %s".formatted(log.topic(), e));
+            LOG.log(
+                    System.Logger.Level.WARNING,
+                    "Could not move the holds on '%s' to its own board: %s".formatted(log.topic(), e));
         }
     }
 }

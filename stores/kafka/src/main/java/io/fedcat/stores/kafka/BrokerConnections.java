@@ -198,7 +198,8 @@ final class BrokerConnections implements AutoCloseable {
                 leader.topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, bytes, leader.epoch);
         FetchResponse response = (FetchResponse) send(
                 leader.node,
-                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 1, Map.of(leader.partition, wanted)));
+                FetchRequest.Builder.forConsumer(
+                        ApiKeys.FETCH.latestVersion(), 0, 1, Map.of(leader.partition, wanted)));
         response.error().maybeThrow();
         limit.cut(response);
         FetchResponseData.PartitionData found = response.data().responses().stream()

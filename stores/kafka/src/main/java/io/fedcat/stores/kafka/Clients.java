@@ -175,7 +175,7 @@ final class Clients implements AutoCloseable {
     @Override
     public void close() {
         if (lease != null) {
- lease.close();
-}
+            lease.close();
+        }
     }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -44,19 +45,20 @@ final class FollowedTopic {
     private static final int TRIES = 4;
 
     /** A note to post, or to take down if it has no content. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Change(LogName log, String name, byte @Nullable [] note) {}
 
     private final Clients clients;
     private final String name;
     private final ReentrantLock reading = new ReentrantLock();
     private final AtomicLong begun = new AtomicLong();
+    private final AtomicInteger fullReadings = new AtomicInteger();
 
     /** Each value is immutable, and is its log's notes as they all were at one moment. */
     private volatile Map<LogName, Map<String, byte[]>> byLog = new ConcurrentHashMap<>();
 
     private volatile boolean made;
     private volatile long position;
-    private volatile int fullReadings;
 
     // The lock guards these.
     private long ended;
@@ -94,7 +96,7 @@ final class FollowedTopic {
 
     /** Rises whenever notes may have been lost. */
     int fullReadings() {
-        return fullReadings;
+        return fullReadings.get();
     }
 
     /** Takes in all that was durable when this call began. */
@@ -212,7 +214,7 @@ final class FollowedTopic {
     }
 
     private void forgetAll() {
-        fullReadings += made ? 1 : 0;
+        fullReadings.addAndGet(made ? 1 : 0);
         made = false;
         byLog = new ConcurrentHashMap<>();
         last = null;
@@ -247,7 +249,8 @@ final class FollowedTopic {
         if (last != null && System.nanoTime() - readAtNanos < FOLLOWED_FOR.toNanos()) {
             Optional<Map<LogName, Map<String, byte[]>>> changed = readOn(asked, byLog);
             if (changed.isPresent()) {
-                changed.get().forEach((log, notes) -> byLog.compute(log, (same, old) -> notes.isEmpty() ? null : notes));
+                changed.get()
+                        .forEach((log, notes) -> byLog.compute(log, (same, old) -> notes.isEmpty() ? null : notes));
                 return;
             }
         }
@@ -258,7 +261,7 @@ final class FollowedTopic {
         all.values().removeIf(Map::isEmpty);
         byLog = all;
         made = true;
-        fullReadings += hadNotes ? 1 : 0;
+        fullReadings.addAndGet(hadNotes ? 1 : 0);
     }
 
     /**
@@ -293,7 +296,11 @@ final class FollowedTopic {
                     batch.ensureValid();
                     for (var record : batch) {
                         if (record.offset() >= reached) {
-                            apply(Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value()), before, changed);
+                            apply(
+                                    Utils.toNullableArray(record.key()),
+                                    Utils.toNullableArray(record.value()),
+                                    before,
+                                    changed);
                         }
                     }
                 }
@@ -325,7 +332,8 @@ final class FollowedTopic {
             Map<LogName, Map<String, byte[]>> changed) {
         String[] parts = key == null ? new String[0] : new String(key, UTF_8).split("/", 3);
         if (parts.length == 3) {
-            changed.computeIfAbsent(new LogName(parts[0], parts[1]), log -> new HashMap<>(before.getOrDefault(log, Map.of())))
+            changed.computeIfAbsent(
+                            new LogName(parts[0], parts[1]), log -> new HashMap<>(before.getOrDefault(log, Map.of())))
                     .compute(parts[2], (same, old) -> note);
         }
     }

@@ -117,7 +117,8 @@ final class KafkaLog implements LogStore {
     @Override
     public LaneVector heldFrom(int lanes, long takenBy) {
         return boardsOf(checks.requireSameTopic())
-                .holds().ifMade()
+                .holds()
+                .ifMade()
                 .map(holds -> holds.heldFrom(tenancy.table(), lanes, takenBy))
                 .orElseGet(() -> floor(lanes));
     }
@@ -375,7 +376,8 @@ final class KafkaLog implements LogStore {
         LaneVector limit = trimLimit(description, retention).below();
         long bytes = topic.starts(partitions).hasReached(limit)
                 ? 0
-                : new TopicTrim(topic, checks).below(boards.holds().forTrimming().trimmable(limit));
+                : new TopicTrim(topic, checks)
+                        .below(boards.holds().forTrimming().trimmable(limit));
         holds.floors().removeFloorsReachedBy(topic.starts(partitions));
         return bytes;
     }
@@ -490,7 +492,8 @@ final class KafkaLog implements LogStore {
     }
 
     private LogBoards boardsOf(TopicDescription description) {
-        return boardsByTopicId.computeIfAbsent(description.topicId(), id -> new LogBoards(tenancy, topic, description, readings));
+        return boardsByTopicId.computeIfAbsent(
+                description.topicId(), id -> new LogBoards(tenancy, topic, description, readings));
     }
 
     private TopicPolicy recentPolicy() {

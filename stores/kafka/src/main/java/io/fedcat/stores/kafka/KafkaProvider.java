@@ -56,7 +56,10 @@ public final class KafkaProvider implements LogStore.Provider {
         }
         Clients clients = new Clients(address, settings.at(tenancy.location()));
         SharedBoards.Joiner joiner = new SharedBoards.Joiner(
-                address.name(), tenancy.source(), new FirstHold(tenancy.catalogId(), tenancy.table(), schemaId), () -> true);
+                address.name(),
+                tenancy.source(),
+                new FirstHold(tenancy.catalogId(), tenancy.table(), schemaId),
+                () -> true);
         clients.sharedBoards().keeper().keep(joiner, needsPublisher);
         return () -> {
             clients.sharedBoards().keeper().forget(joiner);

@@ -62,7 +62,9 @@ final class LogBoards {
 
     /** The holds as they lie, without the copies of floors. */
     Board board() {
-        return moving.areShared() ? moving.holds() : new TopicBoard(topic, own.ofLog().topicId(), readings);
+        return moving.areShared()
+                ? moving.holds()
+                : new TopicBoard(topic, own.ofLog().topicId(), readings);
     }
 
     /** A log that has no boards yet has no notes, and gets its own with the first. */

@@ -8,7 +8,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 /** The topics {@code fedcat-holds.<topic>} and {@code fedcat-roster.<topic>}. */
 record OwnBoards(TopicDescription ofLog, TopicBoard board, RosterTopic roster) implements MovingBoards.Own {
     static OwnBoards of(Topic log, TopicDescription ofLog, BoardReadings readings) {
-        return new OwnBoards(ofLog, new TopicBoard(log, ofLog.topicId(), readings), new RosterTopic(log, ofLog, readings));
+        return new OwnBoards(
+                ofLog, new TopicBoard(log, ofLog.topicId(), readings), new RosterTopic(log, ofLog, readings));
     }
 
     @Override

@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -60,12 +60,12 @@ final class SharedBoards implements AutoCloseable {
         this.roster = new FollowedTopic(clients, "fedcat-roster");
         this.lookup = new TopicLookup(clients);
         this.sweep = new BoardSweep(clients, this, holds, roster, lookup);
- this.keeper = new BoardKeeper(this);
+        this.keeper = new BoardKeeper(this);
     }
 
     BoardSweep sweep() {
- return sweep;
- }
+        return sweep;
+    }
 
     BoardKeeper keeper() {
         return keeper;
@@ -95,7 +95,8 @@ final class SharedBoards implements AutoCloseable {
                     try {
                         topic.send(topic.isMade() ? List.of(new Change(log, name, new byte[0])) : List.of());
                     } catch (StoreException e) {
-                        if (!(e.getCause() instanceof AuthorizationException) || MovingBoards.haveCargo(topic.notesOf(log))) {
+                        if (!(e.getCause() instanceof AuthorizationException)
+                                || MovingBoards.haveCargo(topic.notesOf(log))) {
                             throw e;
                         }
                     }
@@ -126,7 +127,8 @@ final class SharedBoards implements AutoCloseable {
     private boolean admitsByNow(LogName log, Joiner joiner) {
         String setting = clients.settings().get(SETTING);
         if (setting != null && !setting.equals("shared") && !setting.equals("own")) {
-            throw new StoreException("expected shared or own in the setting %s; found '%.100s'".formatted(SETTING, setting));
+            throw new StoreException(
+                    "expected shared or own in the setting %s; found '%.100s'".formatted(SETTING, setting));
         }
         if ("own".equals(setting) || MovingBoards.areForwarded(holds.notesOf(log))) {
             return false;
@@ -175,8 +177,9 @@ final class SharedBoards implements AutoCloseable {
             roster.send(changesFor(first, FirstHold::entry));
             holds.send(changesFor(first, FirstHold::hold));
             // Whoever made a log's own board before this may not have seen the hold.
-            Map<String, TopicLookup.Found> after = lookup.of(
-                    first.keySet().stream().map(joiner -> TopicBoard.nameFor(joiner.topic())).toList());
+            Map<String, TopicLookup.Found> after = lookup.of(first.keySet().stream()
+                    .map(joiner -> TopicBoard.nameFor(joiner.topic()))
+                    .toList());
             first.forEach((joiner, log) -> {
                 if (lacksOwnBoard(after, joiner) && remembers(log, joiner.hold())) {
                     joined.add(joiner);
@@ -191,7 +194,8 @@ final class SharedBoards implements AutoCloseable {
         return own != null && own.isAbsent();
     }
 
-    private static List<Change> changesFor(Map<Joiner, LogName> logs, Function<FirstHold, Map.Entry<String, byte[]>> note) {
+    private static List<Change> changesFor(
+            Map<Joiner, LogName> logs, Function<FirstHold, Map.Entry<String, byte[]>> note) {
         List<Change> changes = new ArrayList<>();
         logs.forEach((joiner, log) -> {
             Map.Entry<String, byte[]> posted = note.apply(joiner.hold());
@@ -220,11 +224,13 @@ final class SharedBoards implements AutoCloseable {
     private boolean hasAcls() {
         Boolean known = hasAcls;
         if (known == null) {
-            ResourcePatternFilter few = new ResourcePatternFilter(ResourceType.TOPIC, holds.name(), PatternType.LITERAL);
+            ResourcePatternFilter few =
+                    new ResourcePatternFilter(ResourceType.TOPIC, holds.name(), PatternType.LITERAL);
             try {
                 clients.ask(
                         "ask whether there are ACLs",
-                        admin -> admin.describeAcls(new AclBindingFilter(few, AccessControlEntryFilter.ANY)).values());
+                        admin -> admin.describeAcls(new AclBindingFilter(few, AccessControlEntryFilter.ANY))
+                                .values());
                 known = true;
             } catch (StoreException e) {
                 if (!(e.getCause() instanceof ApiException) || e.getCause() instanceof RetriableException) {

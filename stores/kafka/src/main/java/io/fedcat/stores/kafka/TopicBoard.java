@@ -185,7 +185,11 @@ final class TopicBoard implements Board {
         if (exists()) {
             return;
         }
-        create(topic.clients(), topic.name(), replicasOf(ofLog), log.config().get(MIN_IN_SYNC).value());
+        create(
+                topic.clients(),
+                topic.name(),
+                replicasOf(ofLog),
+                log.config().get(MIN_IN_SYNC).value());
         known = topic.describe().topicId();
     }
 
@@ -199,7 +203,9 @@ final class TopicBoard implements Board {
         config.put(MIN_IN_SYNC, leastInSync);
         NewTopic board = new NewTopic(name, 1, (short) replicas).configs(config);
         try {
-            clients.change("create " + name, admin -> admin.createTopics(List.of(board)).all());
+            clients.change(
+                    "create " + name,
+                    admin -> admin.createTopics(List.of(board)).all());
         } catch (StoreException e) {
             if (!(e.getCause() instanceof TopicExistsException)) {
                 throw e;

@@ -48,12 +48,19 @@ final class TopicLookup {
         Map<String, Found> found = new HashMap<>();
         asked.forEach(name -> found.put(name, new Found(Errors.UNKNOWN_SERVER_ERROR, "", 0)));
         for (int first = 0; first < asked.size(); first += PAGE) {
-            for (var topic : ask(asked.subList(first, Math.min(asked.size(), first + PAGE))).data().topics()) {
+            for (var topic : ask(asked.subList(first, Math.min(asked.size(), first + PAGE)))
+                    .data()
+                    .topics()) {
                 int replicas = topic.partitions().stream()
                         .mapToInt(partition -> partition.replicaNodes().size())
                         .min()
                         .orElse(1);
-                found.replace(topic.name(), new Found(Errors.forCode(topic.errorCode()), topic.topicId().toString(), replicas));
+                found.replace(
+                        topic.name(),
+                        new Found(
+                                Errors.forCode(topic.errorCode()),
+                                topic.topicId().toString(),
+                                replicas));
             }
         }
         return found;
@@ -81,7 +88,8 @@ final class TopicLookup {
     private List<Node> known() {
         List<Node> all = brokers;
         if (all.isEmpty()) {
-            all = List.copyOf(clients.ask("list the brokers", admin -> admin.describeCluster().nodes()));
+            all = List.copyOf(clients.ask(
+                    "list the brokers", admin -> admin.describeCluster().nodes()));
             if (all.isEmpty()) {
                 throw clients.failure("list the brokers", new KafkaException("found none"));
             }

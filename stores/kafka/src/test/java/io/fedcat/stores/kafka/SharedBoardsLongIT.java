@@ -67,8 +67,9 @@ class SharedBoardsLongIT {
     private final String topic = UUID.randomUUID().toString();
     private final String location = broker.createTopic(topic, 1, Map.of());
     private final Fixture events = Fixture.of(SourceKind.LOG, location);
-    private final Fixture trimmer =
-            Fixture.of(SourceKind.LOG, location + "?trim=true").as("test.trimmer", 2).inAnotherCatalog();
+    private final Fixture trimmer = Fixture.of(SourceKind.LOG, location + "?trim=true")
+            .as("test.trimmer", 2)
+            .inAnotherCatalog();
 
     @BeforeAll
     static void start() {
@@ -93,8 +94,13 @@ class SharedBoardsLongIT {
 
     @Test
     void manyTablesAreJoinedInBatchesAndOnlyOnce() throws Exception {
-        List<String> names = IntStream.range(0, 200).mapToObj(i -> topic + "-" + i).toList();
-        admin.createTopics(names.stream().map(name -> new NewTopic(name, 1, (short) 1)).toList()).all().get();
+        List<String> names =
+                IntStream.range(0, 200).mapToObj(i -> topic + "-" + i).toList();
+        admin.createTopics(names.stream()
+                        .map(name -> new NewTopic(name, 1, (short) 1))
+                        .toList())
+                .all()
+                .get();
         await().atMost(PATIENCE).until(() -> topics(admin).containsAll(names));
         List<Fixture> tables = names.stream()
                 .map(name -> Fixture.of(SourceKind.LOG, broker.location() + "/" + name))
@@ -103,8 +109,11 @@ class SharedBoardsLongIT {
         Stores pool = process();
         tables.forEach(table -> keepJoined(pool, table, leftOver));
         Stores other = process();
-        await().atMost(PATIENCE).until(() -> tables.stream().allMatch(table -> !notesOf(other, table).isEmpty()));
-        List<Set<String>> first = tables.stream().map(table -> notesOf(other, table)).toList();
+        await().atMost(PATIENCE)
+                .until(() ->
+                        tables.stream().allMatch(table -> !notesOf(other, table).isEmpty()));
+        List<Set<String>> first =
+                tables.stream().map(table -> notesOf(other, table)).toList();
 
         Stores next = process();
         tables.forEach(table -> keepJoined(next, table, leftOver));
@@ -150,7 +159,8 @@ class SharedBoardsLongIT {
         try (Clients clients = new Clients(Address.of(new Location(location), Set.of()), Map.of())) {
             Topic log = new Topic(clients, topic);
             TopicBoard asItSeesIt = new TopicBoard(log, log.describe().topicId(), new BoardReadings(clients));
-            await().atMost(PATIENCE).until(() -> asItSeesIt.read().keySet().stream().anyMatch(name -> name.startsWith("hold-")));
+            await().atMost(PATIENCE)
+                    .until(() -> asItSeesIt.read().keySet().stream().anyMatch(name -> name.startsWith("hold-")));
         }
     }
 
@@ -242,11 +252,16 @@ class SharedBoardsLongIT {
             operator.createAcls(Stream.of("a", "b", "fedcat-holds.", "fedcat-roster.")
                             .map(prefix -> new AclBinding(
                                     new ResourcePattern(ResourceType.TOPIC, prefix, PatternType.PREFIXED),
-                                    new AccessControlEntry("User:tenant", "*", AclOperation.ALL, AclPermissionType.ALLOW)))
+                                    new AccessControlEntry(
+                                            "User:tenant", "*", AclOperation.ALL, AclPermissionType.ALLOW)))
                             .toList())
                     .all()
                     .get();
-            operator.createTopics(Stream.of("a", "b").map(name -> new NewTopic(name, 1, (short) 1)).toList()).all().get();
+            operator.createTopics(Stream.of("a", "b")
+                            .map(name -> new NewTopic(name, 1, (short) 1))
+                            .toList())
+                    .all()
+                    .get();
             await().atMost(PATIENCE).until(() -> topics(operator).containsAll(Set.of("a", "b")));
             Map<String, String> sharing = new HashMap<>(loginOf("platform"));
             sharing.put(SharedBoards.SETTING, "shared");
@@ -254,11 +269,13 @@ class SharedBoardsLongIT {
 
             join(process(secured, loginOf("platform")), Fixture.of(SourceKind.LOG, secured.location() + "/a"));
             assertThat(topics(operator)).containsOnly("a", "b", "fedcat-holds.a", "fedcat-roster.a");
-            assertThat(permit(tenant, Fixture.of(SourceKind.LOG, secured.location() + "/a"))).containsOnly("test.events");
+            assertThat(permit(tenant, Fixture.of(SourceKind.LOG, secured.location() + "/a")))
+                    .containsOnly("test.events");
 
             join(process(secured, sharing), Fixture.of(SourceKind.LOG, secured.location() + "/b"));
             assertThat(topics(operator)).containsAll(SHARED).doesNotContain("fedcat-holds.b");
-            Fixture ofTheTenant = Fixture.of(SourceKind.LOG, secured.location() + "/b").as("tenant.b", 2);
+            Fixture ofTheTenant =
+                    Fixture.of(SourceKind.LOG, secured.location() + "/b").as("tenant.b", 2);
             join(tenant, ofTheTenant);
             await().atMost(PATIENCE).until(() -> permit(tenant, ofTheTenant).contains("test.events"));
         }
@@ -266,7 +283,12 @@ class SharedBoardsLongIT {
 
     private static Map<String, String> loginOf(String user) {
         return Map.of(
-                "security.protocol", "SASL_PLAINTEXT", "sasl.mechanism", "PLAIN", "sasl.jaas.config", LOGIN.formatted(user) + ";");
+                "security.protocol",
+                "SASL_PLAINTEXT",
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                LOGIN.formatted(user) + ";");
     }
 
     private Stores process() {
