@@ -1,5 +1,6 @@
 package io.fedcat.statements;
 
+import io.fedcat.workers.edit.KilledRows;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.data.row.Origin;
 import io.fedcat.data.row.OriginColumns;
@@ -247,11 +248,13 @@ public final class Statements {
             try (QueryResult rows = engine.query(bound(select, parameters), one)) {
                 run.onQuery().accept(rows);
                 NewValues values = new NewValues(schema, statement.filled(schema));
-                return changed(
+                RowChanges changes = changed(
                         statement,
                         rows,
                         values,
                         new RowChanges.Builder(table, held.cut().version()));
+                KilledRows.note(contexts.apply(table.name()).stores(), changes, rows.scans());
+                return changes;
             }
         }
     }

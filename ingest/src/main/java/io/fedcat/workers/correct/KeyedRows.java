@@ -1,5 +1,7 @@
 package io.fedcat.workers.correct;
 
+import io.fedcat.workers.edit.KilledRows;
+import io.fedcat.stores.Stores;
 import io.fedcat.workers.edit.RowChanges;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param missed the places of the corrections that find no row
  */
 record KeyedRows(RowChanges changes, BitSet missed) {
-    static KeyedRows of(KeyScan scan, long version, List<KeyScan.Hits> hits) {
+    static KeyedRows of(Stores stores, KeyScan scan, long version, List<KeyScan.Hits> hits) {
         Keys keys = scan.keys();
         RowChanges.Builder changes = new RowChanges.Builder(scan.table(), version);
         BitSet missed = keys.allPlaces();
@@ -34,6 +36,13 @@ record KeyedRows(RowChanges changes, BitSet missed) {
                 changes.addInPlaceOf(row.origin(), values);
             }
         }));
-        return new KeyedRows(changes.build(), missed);
+        RowChanges all = changes.build();
+        KilledRows.note(
+                stores,
+                all,
+                source -> hits.stream()
+                        .map(KeyScan.Hits::split)
+                        .filter(split -> split.source().equals(source.name())));
+        return new KeyedRows(all, missed);
     }
 }

@@ -70,7 +70,8 @@ public final class TableCorrector {
                 try {
                     List<KeyScan.Hits> all = new ArrayList<>(elsewhere);
                     all.addAll(scan.in(scan.splitsOf(source -> source.name().equals(rowStore))));
-                    return edit(KeyedRows.of(scan, held.cut().version(), all), scan.keys(), alongside);
+                    return edit(
+                            KeyedRows.of(context.stores(), scan, held.cut().version(), all), scan.keys(), alongside);
                 } catch (CatalogException e) {
                     if (e.code() != ErrorCode.FORBIDDEN || rowStore == null) {
                         throw e;
@@ -123,7 +124,7 @@ public final class TableCorrector {
         try (HeldCut held = newestCut()) {
             Table table = held.cut().table(context.table());
             KeyScan scan = new KeyScan(context.stores(), table, keys.under(table.schema()));
-            return KeyedRows.of(scan, held.cut().version(), scan.in(scan.splitsOf(source -> true)));
+            return KeyedRows.of(context.stores(), scan, held.cut().version(), scan.in(scan.splitsOf(source -> true)));
         }
     }
 

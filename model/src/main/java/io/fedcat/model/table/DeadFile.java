@@ -35,9 +35,17 @@ public record DeadFile(String path, long origins) {
     /** In the name of a file of bad records' origins. */
     public static final String SCREENED = ".screened";
 
+    /** In the name of a file that {@link #hasMasks}. */
+    public static final String PLACED = ".placed";
+
     /** Only publishers absorb such a file, and they absorb no other. So they and other edits never refuse each other. */
     public boolean wasScreened() {
         return path.contains(SCREENED);
+    }
+
+    /** Whether its writer may have stored beside it where its newest origins lie. */
+    public boolean hasMasks() {
+        return path.contains(PLACED);
     }
 
     /** Such a file has no origins, and only a keyed table's writers read it. */

@@ -1,5 +1,7 @@
 package io.fedcat.engines.splits;
 
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Manifest;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.file.Seal;
@@ -55,6 +57,9 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** A mover adds its rows to one lane of a row store, which one thread would take long to read. */
     private static final long SPLITS_PER_GAP = 4;
+
+    /** A count opens fewer files than this, and so notices a lost one. */
+    private static final long LEAST_FILES_COUNTED = 1_000;
 
     public TableScan {
         columns = List.copyOf(columns);
@@ -181,6 +186,34 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     }
 
     /**
+     * How many rows a file store's splits would give, if it has so many files that none should be opened for that. A lost one is then
+     * not noticed. It is empty under a filter.
+     */
+    public OptionalLong exactRows(Stores stores, Source source) {
+        Snapshot snapshot = source.files().snapshot();
+        // An owner's counts were compared with the footers only by the releases that describe its fields.
+        if (snapshot == null
+                || filter.columns().findAny().isPresent()
+                || !filter.mayMatch(column -> null)
+                || source.hasOwnersDeletes()
+                || (snapshot.wasAttached() && !Snapshot.describesFields(snapshot.metadata()))) {
+            return OptionalLong.empty();
+        }
+        return stores.files(table, source).totals(snapshot, Projection.of(table, source, List.of())).stream()
+                .filter(totals -> totals.files() >= LEAST_FILES_COUNTED)
+                .mapToLong(totals -> totals.rows()
+                        + source.files().manifests().stream()
+                                .mapToLong(Manifest::rows)
+                                .sum()
+                        - (snapshot.wasAttached()
+                                ? 0
+                                : stores.deadRows().masks(table, source).values().stream()
+                                        .mapToLong(RoaringBitmap::getLongCardinality)
+                                        .sum()))
+                .findAny();
+    }
+
+    /**
      * That file with its mask, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. It is empty
      * for nested columns and unusual attached files, which a plugin reads through {@link #batches}, all in the file's first slice.
      */
@@ -222,7 +255,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
                                         table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached)),
                         stores.hiddenRows()
                                 .of(table, cached.file(), cached.whole() ? cached.ranges() : List.of(), cached.sieve()))
-                : stores.deadRows().mask(table, source, ((Split.OfFile) split).file());
+                : stores.deadRows().maskOfListed(table, source, ((Split.OfFile) split).file());
     }
 
     /** Whether the cut has any dead row. If not, every mask is empty, and a file has as many rows as it says. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.dead.MaskFiles;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.file.Seal;
@@ -222,6 +223,19 @@ public interface FileStore extends Store {
     Snapshot dropDead(long token, Projection columns, Snapshot base, List<DataFile> files, DeadSet dead);
 
     DeadFiles deadFiles();
+
+    MaskFiles maskFiles();
+
+    /** @param removed their paths */
+    record Difference(Set<String> removed, List<DataFile> added) {}
+
+    /** The files that only one of two of its own snapshots has, with the ranges of some columns. It reads no manifest that they share. */
+    Difference difference(Snapshot from, Snapshot to, Projection columns);
+
+    /** How many files and rows a snapshot has, as far as its list of manifests says. It is remembered, as for a {@link #plan}. */
+    Optional<Totals> totals(Snapshot snapshot, Projection columns);
+
+    record Totals(long files, long rows) {}
 
     /** Whether a salvage wrote the snapshot of these bounds, or an earlier one. It reads nothing. */
     boolean stemsFromASalvage(FileBounds bounds);

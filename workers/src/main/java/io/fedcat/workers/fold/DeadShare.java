@@ -1,9 +1,11 @@
 package io.fedcat.workers.fold;
 
+import io.fedcat.workers.turn.Activity;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
@@ -35,25 +37,34 @@ public final class DeadShare {
         return purged != null;
     }
 
-    /** The first such files of a snapshot, up to about so many bytes. It passes over those with {@link HeldRows}. */
-    List<DataFile> filesOf(Stores stores, Table table, Source source, Snapshot snapshot, long targetBytes) {
+    private long enoughOf(DataFile file) {
+        return isOfAPurge() ? 1 : Math.max(1, (file.rows() + 4) / 5);
+    }
+
+    /** The first such files of the source's snapshot, up to about so many bytes. It passes over those with {@link HeldRows}. */
+    List<DataFile> filesOf(Stores stores, Table table, Source source, long targetBytes) {
         DeadSet dead = purged != null ? purged : stores.deadRows().of(table);
         List<DataFile> chosen = new ArrayList<>();
         if (dead.isEmpty()) {
             return chosen;
         }
+        DeadSet stillDead = dead.among(stores.deadRows().of(table));
+        Set<String> worth =
+                stores.deadRows().stored().all(table, source, Activity.ofThisThread()::step).files().values().stream()
+                        .filter(some -> some.origins().among(stillDead).size() >= enoughOf(some.file()))
+                        .map(some -> some.file().path())
+                        .collect(Collectors.toSet());
+        if (worth.isEmpty()) {
+            return chosen;
+        }
         Projection none = Projection.of(table, source, List.of());
-        try (Stream<DataFile> listed =
-                stores.files(table, source).plan(new FileBounds(snapshot, List.of()), none, none, any -> true)) {
+        try (Stream<DataFile> listed = stores.files(table, source)
+                .plan(new FileBounds(source.files().snapshot(), List.of()), none, none, dead::mayBeIn)) {
             long bytes = 0;
             DeadSet held = null;
             for (Iterator<DataFile> files = listed.iterator(); bytes < targetBytes && files.hasNext(); ) {
                 DataFile file = files.next();
-                long enough = isOfAPurge() ? 1 : Math.max(1, (file.rows() + 4) / 5);
-                if (dead.mostIn(file) >= enough
-                        && stores.deadRows().mask(table, source, file).getLongCardinality() >= enough
-                        && (!isOfAPurge()
-                                || dead.hasAnyOf(stores.files(table, source).batches(file, none)))) {
+                if (worth.contains(file.path())) {
                     held = held == null ? HeldRows.of(stores, table) : held;
                     if (held.mostIn(file) == 0
                             || (isOfAPurge()

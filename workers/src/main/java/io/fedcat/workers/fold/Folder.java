@@ -1,5 +1,7 @@
 package io.fedcat.workers.fold;
 
+import io.fedcat.workers.turn.Activity;
+import io.fedcat.stores.core.StoredMasks;
 import io.fedcat.workers.Sleep;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.OutOfReachException;
@@ -39,12 +41,16 @@ public final class Folder extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(10);
     public static final long DEFAULT_TARGET_BYTES = 128L << 20;
 
+    /** A search for deaths that nobody has settled goes on in the next round, so that folds do not wait for it. */
+    private static final Duration LONGEST_SEARCH = Duration.ofSeconds(20);
+
     private final TableClient catalog;
     private final String source;
     private final long targetBytes;
     private final boolean rewrites;
     private final DeadShare deadShare;
     private final PlainReaders plainReaders;
+    private final StoredMasks.Settling settling;
 
     /** What a compaction depends on. */
     private record Seen(Snapshot snapshot, Edits edits) {}
@@ -89,6 +95,7 @@ public final class Folder extends Worker {
         this.rewrites = rewrites;
         this.catalog = new TableClient(context);
         this.plainReaders = new PlainReaders(context.stores(), catalog, deadShare.isOfAPurge());
+        this.settling = context.stores().deadRows().stored().settling();
         this.source = source;
         this.targetBytes = targetBytes;
     }
@@ -208,9 +215,20 @@ public final class Folder extends Worker {
                 "folded " + bounds.manifests().size() + " manifests");
     }
 
-    /** Returns whether files were rewritten. */
+    private boolean settle(Table table) {
+        long until = System.nanoTime() + LONGEST_SEARCH.toNanos();
+        return settling.advance(table, table.source(source), () -> {
+            Activity.ofThisThread().step();
+            return System.nanoTime() - until < 0;
+        });
+    }
+
+    /** Returns whether files were rewritten, or deaths are left to settle first. */
     private boolean compact(Turn turn, Table table) {
         Optional<Snapshot> base = toCompact(table);
+        if (base.isPresent() && !settle(table)) {
+            return true;
+        }
         Optional<Snapshot> compacted = base.flatMap(snapshot -> rewritten(turn, table, snapshot));
         if (compacted.isEmpty()) {
             base.ifPresent(snapshot -> settled = new Seen(snapshot, table.edits()));
@@ -221,7 +239,7 @@ public final class Folder extends Worker {
 
     private Optional<Snapshot> rewritten(Turn turn, Table table, Snapshot base) {
         FileStore store = store(table);
-        List<DataFile> withDead = deadShare.filesOf(context.stores(), table, table.source(source), base, targetBytes);
+        List<DataFile> withDead = deadShare.filesOf(context.stores(), table, table.source(source), targetBytes);
         if (!withDead.isEmpty()) {
             return Optional.of(store.dropDead(
                     turn.token(),
@@ -255,6 +273,11 @@ public final class Folder extends Worker {
     private boolean swap(Turn turn, Table table, List<Manifest> takenIn, Snapshot next, String what) {
         Snapshot base = table.source(source).files().snapshot();
         long rows = takenIn.stream().mapToLong(Manifest::rows).sum();
+        try {
+            context.stores().deadRows().stored().carry(table, table.source(source), next);
+        } catch (StoreException leftToTheSearch) {
+            // Folds must go on without masks. Settling them reports what is wrong.
+        }
         turn.report(Step.STAGED, rows, what);
         Fold fold = new Fold(
                 table.name(),

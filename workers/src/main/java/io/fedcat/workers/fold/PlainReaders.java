@@ -1,17 +1,13 @@
 package io.fedcat.workers.fold;
 
-import io.fedcat.data.file.DataFile;
-import io.fedcat.data.row.Projection;
+import io.fedcat.workers.turn.Activity;
 import io.fedcat.model.FormatLevel;
-import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.turn.TableClient;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** An engine that opens a snapshot's metadata by itself knows nothing of dead rows. So a snapshot is closed to such engines while its files have any. */
 final class PlainReaders {
@@ -40,7 +36,7 @@ final class PlainReaders {
         if (!closed && (table.edits().dead().isEmpty() || onlyOpens || !mayClose())) {
             return false;
         }
-        if (closed != hasDead(table, source, snapshot)) {
+        if (closed != hasDead(table, source)) {
             return true;
         }
         right = List.of(snapshot, table.edits());
@@ -53,13 +49,7 @@ final class PlainReaders {
         return mayClose;
     }
 
-    private boolean hasDead(Table table, Source source, Snapshot snapshot) {
-        DeadSet dead = stores.deadRows().of(table);
-        Projection none = Projection.of(table, source, List.of());
-        try (Stream<DataFile> files =
-                stores.files(table, source).plan(new FileBounds(snapshot, List.of()), none, none, any -> true)) {
-            return files.anyMatch(file -> dead.mostIn(file) > 0
-                    && !stores.deadRows().mask(table, source, file).isEmpty());
-        }
+    private boolean hasDead(Table table, Source source) {
+        return stores.deadRows().stored().hasAnyDead(table, source, Activity.ofThisThread()::step);
     }
 }

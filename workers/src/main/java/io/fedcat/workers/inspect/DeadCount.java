@@ -1,5 +1,6 @@
 package io.fedcat.workers.inspect;
 
+import org.roaringbitmap.RoaringBitmap;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
@@ -55,19 +56,27 @@ final class DeadCount {
                         .mapToLong(
                                 range -> deadAmong(stores.lanes(table, source).batches(range, none), dead))
                         .sum();
-            case FILES -> {
-                try (Stream<DataFile> files =
-                        stores.files(table, source).plan(source.files(), none, none, any -> true)) {
-                    yield files.mapToLong(file -> {
-                                Activity.ofThisThread().step();
-                                return stores.deadRows()
-                                        .mask(table, source, file)
-                                        .getLongCardinality();
-                            })
-                            .sum();
-                }
-            }
+            case FILES ->
+                source.showsAttachedTable()
+                        ? deletedByOwner(stores, table, source)
+                        : stores.deadRows().masks(table, source, Activity.ofThisThread()::step).values().stream()
+                                .mapToLong(RoaringBitmap::getLongCardinality)
+                                .sum();
         };
+    }
+
+    private static long deletedByOwner(Stores stores, Table table, Source source) {
+        if (!source.hasOwnersDeletes()) {
+            return 0;
+        }
+        Projection none = Projection.of(table, source, List.of());
+        try (Stream<DataFile> files = stores.files(table, source).plan(source.files(), none, none, any -> true)) {
+            return files.mapToLong(file -> {
+                        Activity.ofThisThread().step();
+                        return stores.deadRows().mask(table, source, file).getLongCardinality();
+                    })
+                    .sum();
+        }
     }
 
     private static long deadAmong(BatchReader stored, DeadSet dead) {

@@ -1,5 +1,6 @@
 package io.fedcat.workers.edit;
 
+import io.fedcat.stores.dead.SettledDeaths;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.Origin;
@@ -103,9 +104,7 @@ public final class StagedEdit {
         FileStore store = stores.files(table, home);
         Edits edits = table.edits();
         List<DeadFile> absorbed = unscreenedAbsorbedBy(killed.size(), edits.ofOrigins());
-        DeadFile dead = killed.isEmpty()
-                ? null
-                : store.deadFiles().write(token, killed.plus(stores.deadRows().of(table, absorbed)));
+        DeadFile dead = killed.isEmpty() ? null : writeDead(store, killed, absorbed);
         Optional<Manifest> manifest = writing.apply(store);
         Edit unnamed = new Edit(
                 table.name(),
@@ -122,6 +121,17 @@ public final class StagedEdit {
                 null);
         Edit edit = level.has(FormatLevel.LEVEL_14) ? unnamed.by(author) : unnamed;
         return withGraves(edit, level.has(FormatLevel.LEVEL_14) ? graves : graves.ofFirstFormat());
+    }
+
+    private DeadFile writeDead(FileStore store, DeadSet killed, List<DeadFile> absorbed) {
+        DeadSet origins = killed.plus(stores.deadRows().of(table, absorbed));
+        List<SettledDeaths> masks = stores.deadRows().stored().ofEdit(table, killed, absorbed);
+        if (masks.isEmpty()) {
+            return store.deadFiles().write(token, origins);
+        }
+        DeadFile dead = store.deadFiles().writePlaced(token, origins);
+        store.maskFiles().write(dead, masks);
+        return dead;
     }
 
     static Optional<BatchReader> readerOf(List<Batch> batches) {

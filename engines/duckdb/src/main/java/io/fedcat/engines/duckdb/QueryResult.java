@@ -59,7 +59,8 @@ public final class QueryResult implements AutoCloseable {
         return Optional.ofNullable(held).map(HeldCut::cut);
     }
 
-    List<TableScan> scans() {
+    /** What it reads of each table. */
+    public List<TableScan> scans() {
         return plan.views().stream().map(TableView::scan).toList();
     }
 

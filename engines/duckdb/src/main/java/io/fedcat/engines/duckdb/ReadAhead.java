@@ -1,5 +1,8 @@
 package io.fedcat.engines.duckdb;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.Iterator;
 import io.fedcat.data.row.BatchMemory;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.splits.Split;
@@ -30,6 +33,9 @@ final class ReadAhead {
     private final IntConsumer meter;
     private final Map<Split, CompletableFuture<BatchReader>> started = new ConcurrentHashMap<>();
 
+    private final Queue<OpenedAhead> passes = new ConcurrentLinkedQueue<>();
+    private volatile boolean readsAll;
+
     /** @param meter see {@link EarlyStop#meterOf} */
     ReadAhead(RecentRows recent, TableScan scan, IntConsumer meter) {
         this.meter = meter;
@@ -47,18 +53,28 @@ final class ReadAhead {
         return () -> Threads.await(cover);
     }
 
-    /** Starts on the short ranges among these splits. Closing the database closes the readers that were not taken. */
+    /** For a query that reads all its splits. Starts on the short ranges among these. Closing the database closes the readers that were not taken. */
     void start(List<Split> splits, Database database) {
         splits.stream()
                 .filter(split -> recent.has(split)
                         || (!(split instanceof Split.OfCache) && split.mostRows() <= MAX_ROWS_OF_SPLIT))
                 .limit(MAX_SPLITS)
-                .forEach(split -> started.put(split, Threads.start(() -> buffer(split))));
+                .forEach(split -> started.put(split, Threads.start(() -> buffer(scan, split))));
+        readsAll = true;
+        database.afterClose(() -> passes.forEach(OpenedAhead::close));
         database.afterClose(() -> started.values().forEach(ReadAhead::discard));
     }
 
+    /** For one pass over some splits. */
+    OpenedAhead open(TableScan wanted, Iterator<Split> splits) {
+        OpenedAhead pass =
+                new OpenedAhead(splits, split -> read(wanted, split), readsAll ? split -> buffer(wanted, split) : null);
+        passes.add(pass);
+        return pass;
+    }
+
     /** The same as {@code wanted.batches}. */
-    BatchReader read(TableScan wanted, Split split) {
+    private BatchReader read(TableScan wanted, Split split) {
         CompletableFuture<BatchReader> reading =
                 scan.columns().containsAll(wanted.columns()) ? started.remove(split) : null;
         if (reading == null) {
@@ -79,10 +95,10 @@ final class ReadAhead {
         reading.thenAccept(BatchReader::close);
     }
 
-    private BatchReader buffer(Split split) {
+    private BatchReader buffer(TableScan wanted, Split split) {
         BatchMemory share = BatchMemory.takeShare(MAX_BYTES_OF_SPLIT);
         try {
-            BatchReader batches = recent.read(scan, split).ahead(share.bytes(), share::resize);
+            BatchReader batches = recent.read(wanted, split).ahead(share.bytes(), share::resize);
             return BatchReader.closing(batches, () -> {
                 try (share) {
                     batches.close();

@@ -7,7 +7,6 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import java.sql.SQLException;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,26 +28,21 @@ import org.jspecify.annotations.Nullable;
 final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunction.Pass, SplitFunction.Cursor> {
     /** One scan of all the splits, for the columns that DuckDB asked for. */
     static final class Pass implements DuckDBTableFunctionState {
-        private final TableScan scan;
         private final List<BatchVectors.Writer> writers;
         private final Stream<Split> splits;
-        private final Iterator<Split> waiting;
+        private final OpenedAhead waiting;
 
-        Pass(TableScan scan, Stream<Split> splits) {
-            this.scan = scan;
+        Pass(TableScan scan, Stream<Split> splits, ReadAhead readers) {
             this.writers = scan.columns().stream()
                     .map(column -> BatchVectors.writerOf(column.type()))
                     .toList();
             this.splits = splits;
-            this.waiting = splits.iterator();
-        }
-
-        synchronized @Nullable Split take() {
-            return waiting.hasNext() ? waiting.next() : null;
+            this.waiting = readers.open(scan, splits.iterator());
         }
 
         @Override
         public void close() {
+            waiting.close();
             splits.close();
         }
     }
@@ -104,7 +98,7 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
                 .mapToObj(index -> scan.columns().get(Math.toIntExact(info.getColumnIndex(index))))
                 .toList();
         info.setMaxThreads(Integer.MAX_VALUE);
-        return noting(() -> new Pass(scan.select(wanted), splits.get()));
+        return noting(() -> new Pass(scan.select(wanted), splits.get(), readers));
     }
 
     @Override
@@ -154,11 +148,11 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
         Batch batch = cursor.reader.next();
         while (batch == null) {
             cursor.close();
-            Split split = pass.take();
-            if (split == null) {
+            BatchReader reader = pass.waiting.take();
+            if (reader == null) {
                 return null;
             }
-            cursor.reader = readers.read(pass.scan, split);
+            cursor.reader = reader;
             batch = cursor.reader.next();
         }
         return batch;

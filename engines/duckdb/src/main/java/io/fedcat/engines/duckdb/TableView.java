@@ -1,5 +1,6 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.model.table.Source;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.engines.splits.Split;
@@ -69,10 +70,19 @@ record TableView(
         }
         CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
         phases.end("cached files");
-        List<ListedFiles> listed = scan.table().sources().stream()
-                .filter(source -> source.kind() == SourceKind.FILES)
-                .map(source -> ListedFiles.first(most, stores, scan, source, database))
-                .toList();
+        List<ListedFiles> listed = new ArrayList<>();
+        for (Source source : scan.table().sources()) {
+            if (source.kind() == SourceKind.FILES) {
+                OptionalLong rows = scan.columns().isEmpty() && !need.mayStopEarly()
+                        ? scan.exactRows(stores, source)
+                        : OptionalLong.empty();
+                counted += rows.orElse(0);
+                listed.add(
+                        rows.isPresent()
+                                ? new ListedFiles(scan, source, List.of(), true)
+                                : ListedFiles.first(most, stores, scan, source, database));
+            }
+        }
         phases.end("manifests");
         return new TableView(
                 stores,

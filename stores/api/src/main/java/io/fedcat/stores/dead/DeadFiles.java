@@ -19,6 +19,9 @@ public interface DeadFiles {
     /** The same, for a file that {@linkplain DeadFile#wasScreened was screened}. */
     DeadFile writeScreened(long token, DeadSet origins);
 
+    /** The same, for a file that {@linkplain DeadFile#hasMasks has masks}. It does not write those. */
+    DeadFile writePlaced(long token, DeadSet origins);
+
     /** @throws io.fedcat.data.error.MissingDataException if it is gone or damaged */
     DeadSet read(DeadFile file);
 

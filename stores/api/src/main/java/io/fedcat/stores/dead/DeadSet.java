@@ -1,5 +1,8 @@
 package io.fedcat.stores.dead;
 
+import java.util.ArrayList;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
@@ -153,6 +156,26 @@ public final class DeadSet {
                         positions == null ? Long.MAX_VALUE : (Long) positions.most()));
     }
 
+    /** Whether a file or a block of files may have one, as far as the bounds of its origins tell. */
+    public boolean mayBeIn(ColumnRanges ranges) {
+        DataFile.Range sources = ranges.rangeOf(DataFile.ORIGIN_SOURCE);
+        DataFile.Range lanes = ranges.rangeOf(DataFile.ORIGIN_LANE);
+        DataFile.Range positions = ranges.rangeOf(DataFile.ORIGIN_POSITION);
+        long first = positions == null ? 0 : (Long) positions.least();
+        long last = positions == null ? Long.MAX_VALUE : (Long) positions.most();
+        for (Map.Entry<Block, RoaringBitmap> entry : blocks.entrySet()) {
+            Block block = entry.getKey();
+            long base = block.first();
+            if (last >= base && first - base < Block.POSITIONS && isWithin(lanes, block.lane())) {
+                long next = entry.getValue().nextValue((int) Math.max(0, first - base));
+                if (next >= 0 && next <= last - base && isWithin(sources, block.source())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private static long countIn(Map<Block, RoaringBitmap> some, Predicate<Block> counts, long first, long last) {
         long count = 0;
         for (Map.Entry<Block, RoaringBitmap> entry : some.entrySet()) {
@@ -171,13 +194,56 @@ public final class DeadSet {
                         && DataFile.Range.compare(value, range.most()) <= 0);
     }
 
+    public static DeadSet union(List<DeadSet> sets) {
+        if (sets.size() <= 1) {
+            return sets.isEmpty() ? NONE : sets.get(0);
+        }
+        Map<Block, List<RoaringBitmap>> parts = new HashMap<>();
+        sets.forEach(set -> set.blocks.forEach((block, low) ->
+                parts.computeIfAbsent(block, none -> new ArrayList<>()).add(low)));
+        NavigableMap<Block, RoaringBitmap> all = new TreeMap<>();
+        parts.forEach(
+                (block, lows) -> all.put(block, lows.size() == 1 ? lows.get(0) : RoaringBitmap.or(lows.iterator())));
+        return new DeadSet(all);
+    }
+
+    public boolean hasAnyOf(DeadSet other) {
+        if (other.blocks.size() < blocks.size()) {
+            return other.hasAnyOf(this);
+        }
+        for (Map.Entry<Block, RoaringBitmap> entry : blocks.entrySet()) {
+            RoaringBitmap theirs = other.blocks.get(entry.getKey());
+            if (theirs != null && RoaringBitmap.intersects(entry.getValue(), theirs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Those that the other has too. */
+    public DeadSet among(DeadSet other) {
+        return other.size < size ? other.minus(other.minus(this)) : minus(minus(other));
+    }
+
+    /** Those of a source that lie at or beyond a position of each of its lanes. */
+    public DeadSet from(String source, LaneVector first) {
+        DeadSet ofSource = renamed(source, lane -> lane < first.size() ? Long.MAX_VALUE : 0, source);
+        return ofSource.minus(ofSource.renamed(source, first::get, source));
+    }
+
     public DeadSet plus(DeadSet other) {
+        if (isEmpty() || other.isEmpty()) {
+            return isEmpty() ? other : this;
+        }
         NavigableMap<Block, RoaringBitmap> both = new TreeMap<>(blocks);
         other.blocks.forEach((block, low) -> both.merge(block, low, (one, two) -> RoaringBitmap.or(one, two)));
         return new DeadSet(both);
     }
 
     public DeadSet minus(DeadSet other) {
+        if (isEmpty() || other.isEmpty()) {
+            return this;
+        }
         NavigableMap<Block, RoaringBitmap> rest = new TreeMap<>();
         blocks.forEach((block, low) -> {
             RoaringBitmap taken = other.blocks.get(block);
@@ -293,6 +359,10 @@ public final class DeadSet {
                 blocks.computeIfAbsent(block, none -> new RoaringBitmap()).add(from - block.first(), end);
                 from = block.first() + end;
             }
+        }
+
+        void add(Block block, int low) {
+            blocks.computeIfAbsent(block, none -> new RoaringBitmap()).add(low);
         }
 
         public DeadSet build() {

@@ -1,5 +1,9 @@
 package io.fedcat.stores.dead;
 
+import java.util.function.ObjIntConsumer;
+import java.util.function.IntConsumer;
+import java.util.Optional;
+import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import java.util.Arrays;
@@ -43,17 +47,28 @@ public final class OriginRuns {
 
     /** The numbers of the rows that have these origins. */
     public RoaringBitmap rowsOf(DeadSet dead) {
+        return rowsOf(dead, (block, low) -> {});
+    }
+
+    /** Those of some origins that the file has, with their rows. */
+    public Optional<SettledDeaths.InFile> find(DataFile file, DeadSet origins) {
+        DeadSet.Builder found = new DeadSet.Builder();
+        RoaringBitmap rows = rowsOf(origins, found::add);
+        return rows.isEmpty() ? Optional.empty() : Optional.of(new SettledDeaths.InFile(file, rows, found.build()));
+    }
+
+    private RoaringBitmap rowsOf(DeadSet dead, ObjIntConsumer<Block> found) {
         RoaringBitmap rows = new RoaringBitmap();
         runs.forEach((block, ofBlock) -> {
             RoaringBitmap positions = dead.in(block);
             if (positions != null) {
-                addRows(ofBlock, positions.getIntIterator(), rows);
+                addRows(ofBlock, positions.getIntIterator(), rows, low -> found.accept(block, low));
             }
         });
         return rows;
     }
 
-    private void addRows(long[] ofBlock, PeekableIntIterator dead, RoaringBitmap rows) {
+    private void addRows(long[] ofBlock, PeekableIntIterator dead, RoaringBitmap rows, IntConsumer found) {
         for (int run = 0; run < ofBlock.length; run++) {
             dead.advanceIfNeeded((int) (ofBlock[run] >>> ROW_BITS));
             if (!dead.hasNext()) {
@@ -65,6 +80,7 @@ public final class OriginRuns {
             long shift = first - (ofBlock[run] >>> ROW_BITS);
             for (long end = starts.nextValue(first + 1); dead.hasNext() && peek(dead) + shift < end; dead.next()) {
                 rows.add((int) (peek(dead) + shift));
+                found.accept(dead.peekNext());
             }
         }
     }

@@ -1,5 +1,13 @@
 package io.fedcat.stores.core;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
+import io.fedcat.stores.dead.SettledDeaths;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Manifest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
@@ -43,6 +51,22 @@ public final class DeadRows {
 
     private record ChangeKey(Tenancy store, List<DeadFile> from, List<DeadFile> to) {}
 
+    private record MasksKey(Tenancy store, DeadFile beside) {}
+
+    private record CutKey(Tenancy store, @Nullable Snapshot snapshot, List<Manifest> loose, List<DeadFile> dead) {
+        static CutKey of(Table table, Source source) {
+            return new CutKey(
+                    Tenancy.of(table, source),
+                    source.files().snapshot(),
+                    source.files().manifests(),
+                    table.edits().dead());
+        }
+    }
+
+    private record AllMasks(Map<String, RoaringBitmap> byPath) {}
+
+    private record Beside(List<SettledDeaths> settled) {}
+
     /** Origins return to life if the second cut is the older one, or after a reset. */
     private record Change(DeadSet died, DeadSet revived) {}
 
@@ -81,8 +105,129 @@ public final class DeadRows {
             .executor(Runnable::run)
             .build();
 
+    /** They are made again now and then, since a folder may have settled more. */
+    private final Cache<CutKey, CutMasks> cuts = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+            .<CutKey, CutMasks>weigher((key, cut) -> weightOf(cut.heapBytes()))
+            .expireAfterWrite(CUT_LIFE)
+            .executor(Runnable::run)
+            .build();
+
+    private final SharedReads<CutKey, CutMasks> cutReads = new SharedReads<>();
+    private final StoredMasks stored;
+
     public DeadRows(Stores stores) {
         this.stores = stores;
+        this.stored = new StoredMasks(stores, this);
+    }
+
+    /** For those who write them. */
+    public StoredMasks stored() {
+        return stored;
+    }
+
+    /**
+     * The masks that are not empty, by path, of all the files of one of the table's own stores. Nobody may change them. It reads only what
+     * is new, unless there are deaths that nobody has settled.
+     *
+     * @param source may be that of an earlier cut
+     */
+    public Map<String, RoaringBitmap> masks(Table table, Source source) {
+        return masks(table, source, () -> {});
+    }
+
+    /** @param onProgress is told of each step of a long search */
+    public Map<String, RoaringBitmap> masks(Table table, Source source, Runnable onProgress) {
+        if (table.edits().deadOrigins() == 0) {
+            return Map.of();
+        }
+        return remembered(
+                        CutKey.of(table, source),
+                        AllMasks.class,
+                        all -> all.byPath.values().stream()
+                                .mapToLong(rows -> HEAP_PER_RANGE + rows.getLongSizeInBytes())
+                                .sum(),
+                        () -> new AllMasks(findMasks(table, source, onProgress)))
+                .byPath;
+    }
+
+    private Map<String, RoaringBitmap> findMasks(Table table, Source source, Runnable onProgress) {
+        Map<String, RoaringBitmap> all = new HashMap<>();
+        DeadSet homeless = of(table);
+        if (source.files().snapshot() != null) {
+            SettledDeaths settled = stored.all(table, source, onProgress);
+            CutMasks cut = new CutMasks(settled, of(table), Set.of());
+            homeless = cut.homeless();
+            for (SettledDeaths.InFile some : settled.files().values()) {
+                all.put(
+                        some.file().path(),
+                        cut.of(some.file())
+                                .orElseGet(() ->
+                                        originsIn(table, source).of(some.file()).rowsOf(of(table))));
+            }
+            all.values().removeIf(RoaringBitmap::isEmpty);
+        }
+        if (!homeless.isEmpty()) {
+            new OriginSearch(homeless)
+                    .in(stored.looseFiles(table, source).iterator(), originsIn(table, source), () -> true)
+                    .forEach(some -> all.put(some.file().path(), some.rows()));
+        }
+        return Collections.unmodifiableMap(all);
+    }
+
+    /** As {@link #mask}, for a file that this very source lists. It is seldom opened, since most deaths are settled. */
+    public RoaringBitmap maskOfListed(Table table, Source source, DataFile file) {
+        if (source.showsAttachedTable()
+                || source.files().snapshot() == null
+                || table.edits().deadOrigins() == 0
+                || originsIn(table, source).atHand(file).isPresent()) {
+            return mask(table, source, file);
+        }
+        if (!of(table).mayBeIn(file)) {
+            return new RoaringBitmap();
+        }
+        CutKey key = CutKey.of(table, source);
+        CutMasks cut = Objects.requireNonNullElseGet(
+                cuts.getIfPresent(key),
+                () -> cutReads.get(key, () -> {
+                    CutMasks made =
+                            new CutMasks(stored.atHand(table, source), of(table), stored.loosePaths(table, source));
+                    cuts.put(key, made);
+                    return made;
+                }));
+        return cut.of(file).map(RoaringBitmap::clone).orElseGet(() -> mask(table, source, file));
+    }
+
+    OriginSearch.Origins originsIn(Table table, Source source) {
+        Tenancy store = Tenancy.of(table, source);
+        return new OriginSearch.Origins() {
+            @Override
+            public Optional<OriginRuns> atHand(DataFile file) {
+                return Optional.ofNullable(known.getIfPresent(new FileKey(store, file.key())))
+                        .map(found -> (OriginRuns) found.value);
+            }
+
+            @Override
+            public OriginRuns of(DataFile file) {
+                return remembered(
+                        new FileKey(store, file.key()),
+                        OriginRuns.class,
+                        OriginRuns::heapBytes,
+                        () -> stores.files(table, source).originsOf(file));
+            }
+        };
+    }
+
+    List<SettledDeaths> masksBeside(Table table, DeadFile file) {
+        Source home = table.editStore().orElseThrow();
+        return remembered(
+                        new MasksKey(Tenancy.of(table, home), file),
+                        Beside.class,
+                        all -> all.settled.stream()
+                                .mapToLong(SettledDeaths::heapBytes)
+                                .sum(),
+                        () -> new Beside(stores.files(table, home).maskFiles().of(file)))
+                .settled;
     }
 
     /**
@@ -178,15 +323,9 @@ public final class DeadRows {
 
     /** How many of some origins a file of one of the table's own stores has. */
     public long countIn(Table table, Source source, DataFile file, DeadSet origins) {
-        return origins.mostIn(file) == 0
-                ? 0
-                : remembered(
-                                new FileKey(Tenancy.of(table, source), file.key()),
-                                OriginRuns.class,
-                                OriginRuns::heapBytes,
-                                () -> stores.files(table, source).originsOf(file))
-                        .rowsOf(origins)
-                        .getLongCardinality();
+        return origins.mayBeIn(file)
+                ? originsIn(table, source).of(file).rowsOf(origins).getLongCardinality()
+                : 0;
     }
 
     private RoaringBitmap mask(
@@ -257,10 +396,13 @@ public final class DeadRows {
     }
 
     private static boolean isOfOneCut(Object key) {
-        return key instanceof ChangeKey || (key instanceof SetKey set && set.dead.size() > 1);
+        return key instanceof ChangeKey
+                || key instanceof CutKey
+                || key instanceof MasksKey
+                || (key instanceof SetKey set && set.dead.size() > 1);
     }
 
-    private static int weightOf(long bytes) {
+    static int weightOf(long bytes) {
         return (int) Math.min(Integer.MAX_VALUE, 500 + bytes);
     }
 

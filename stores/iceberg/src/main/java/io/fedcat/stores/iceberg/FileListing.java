@@ -1,5 +1,10 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.iceberg.metadata.DecodedManifest.Outline;
+import org.apache.iceberg.ManifestFile;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import io.fedcat.stores.FileStore;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
@@ -53,6 +58,8 @@ final class FileListing {
         }
     }
 
+    private record OutlineOf(String path) {}
+
     private final IcebergStore store;
     private final @Nullable ManifestCache cache;
     private final List<FileField> rangedFields;
@@ -74,6 +81,61 @@ final class FileListing {
             parts.addAll(partsOf(bounds.snapshot()));
         }
         bounds.manifests().forEach(manifest -> parts.add(partOf(manifest)));
+        parts.removeIf(part -> isRuledOut(part, mayMatch));
+        return filesOf(parts, mayMatch);
+    }
+
+    FileStore.Difference difference(Snapshot from, Snapshot to) {
+        List<Part> before = partsOf(from);
+        List<Part> after = partsOf(to);
+        List<DataFile> left = filesOf(without(before, after), any -> true).toList();
+        List<DataFile> came = filesOf(without(after, before), any -> true).toList();
+        Set<String> removed = left.stream().map(DataFile::path).collect(Collectors.toCollection(HashSet::new));
+        List<DataFile> added =
+                came.stream().filter(file -> !removed.contains(file.path())).toList();
+        came.forEach(file -> removed.remove(file.path()));
+        return new FileStore.Difference(removed, added);
+    }
+
+    Optional<FileStore.Totals> totals(Snapshot snapshot) {
+        long files = 0;
+        long rows = 0;
+        for (Part part : partsOf(snapshot)) {
+            ManifestFile manifest = part.listing().get().manifest();
+            if (manifest.addedFilesCount() == null
+                    || manifest.existingFilesCount() == null
+                    || manifest.addedRowsCount() == null
+                    || manifest.existingRowsCount() == null) {
+                return Optional.empty();
+            }
+            files += (long) manifest.addedFilesCount() + manifest.existingFilesCount();
+            rows += manifest.addedRowsCount() + manifest.existingRowsCount();
+        }
+        return Optional.of(new FileStore.Totals(files, rows));
+    }
+
+    private static List<Part> without(List<Part> parts, List<Part> others) {
+        Set<String> paths = others.stream().map(Part::path).collect(Collectors.toSet());
+        return parts.stream().filter(part -> !paths.contains(part.path())).toList();
+    }
+
+    private boolean isRuledOut(Part part, Predicate<ColumnRanges> mayMatch) {
+        Outline outline = cache == null ? null : cache.find(new OutlineOf(part.path()), Outline.class);
+        if (outline == null || !outline.rulesOut(part.ranges().apply(outline.written()), mayMatch)) {
+            return false;
+        }
+        requireFields(part, outline.written(), outline.blocks() == 0);
+        return true;
+    }
+
+    private void requireFields(Part part, Schema written, boolean isEmpty) {
+        if (part.attached() && !isEmpty) {
+            store.requireFields(written, ranged);
+            store.requireFields(written, read);
+        }
+    }
+
+    private Stream<DataFile> filesOf(List<Part> parts, Predicate<ColumnRanges> mayMatch) {
         return IntStream.iterate(0, first -> first < parts.size(), first -> first + MANIFESTS_AT_ONCE)
                 .mapToObj(first -> parts.subList(first, Math.min(first + MANIFESTS_AT_ONCE, parts.size())))
                 .flatMap(some -> (areWorthThreads(some) ? some.parallelStream() : some.stream())
@@ -133,10 +195,14 @@ final class FileListing {
     private List<DataFile> select(Part part, Predicate<ColumnRanges> mayMatch) {
         DecodedManifest decoded =
                 cached(part.path(), DecodedManifest.class, part::isServedBy, earlier -> decode(part, earlier));
-        if (part.attached() && !decoded.isEmpty()) {
-            store.requireFields(decoded.written(), ranged);
-            store.requireFields(decoded.written(), read);
+        if (cache != null) {
+            cache.get(
+                    new OutlineOf(part.path()),
+                    Outline.class,
+                    outline -> outline.ranges().keySet().containsAll(decoded.fields()),
+                    decoded::outline);
         }
+        requireFields(part, decoded.written(), decoded.isEmpty());
         return decoded.select(part.ranges().apply(decoded.written()), mayMatch);
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.iceberg.upkeep.IcebergMaskFiles;
+import io.fedcat.stores.dead.MaskFiles;
 import io.fedcat.data.disk.Reserve;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.MissingDataException;
@@ -502,6 +504,23 @@ public final class IcebergStore implements FileStore {
     @Override
     public DeadFiles deadFiles() {
         return deadFiles;
+    }
+
+    @Override
+    public MaskFiles maskFiles() {
+        return new IcebergMaskFiles(io, layout);
+    }
+
+    @Override
+    public Difference difference(Snapshot from, Snapshot to, Projection columns) {
+        Difference difference = new FileListing(this, manifests, columns, columns).difference(from, to);
+        difference.added().forEach(this::readable);
+        return difference;
+    }
+
+    @Override
+    public Optional<Totals> totals(Snapshot snapshot, Projection columns) {
+        return new FileListing(this, manifests, columns, columns).totals(snapshot);
     }
 
     @Override

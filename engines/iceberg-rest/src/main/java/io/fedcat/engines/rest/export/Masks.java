@@ -35,16 +35,9 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
         }
         for (Source source : base.table().sources()) {
             if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
-                Projection origins = Projection.of(table, source, List.of());
-                stores
-                        .files(table, source)
-                        .plan(source.files(), origins, origins, any -> true)
-                        .toList()
-                        .parallelStream()
-                        .forEach(file -> add(
-                                stored,
-                                base.copies().getOrDefault(file.path(), file.path()),
-                                stores.deadRows().mask(table, source, file)));
+                stores.deadRows()
+                        .masks(table, source)
+                        .forEach((path, mask) -> stored.put(base.copies().getOrDefault(path, path), mask));
             }
         }
         for (MisfitFile misfit : base.misfits()) {

@@ -28,6 +28,7 @@ public final class Observer implements AutoCloseable {
     private final Map<List<Object>, List<Row>> filesRead = new HashMap<>();
     private final Map<List<Object>, List<Row>> readThroughCache = new HashMap<>();
     private final Map<Long, List<Split>> checkedPlans = new HashMap<>();
+    private final MaskCheck masks = new MaskCheck();
     private Sighting last = new Sighting(List.of());
 
     Observer(World world, FedcatClient client) {
@@ -128,6 +129,9 @@ public final class Observer implements AutoCloseable {
                 .ifPresent(failure -> {
                     throw new Violation("version %s is pinned, and cannot be read".formatted(cut.version()), failure);
                 });
+        if (seen.failure().isEmpty() && !world.damage().concerns(cut.version())) {
+            masks.check(cut.table(), stores);
+        }
         return seen;
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg.metadata;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.stores.iceberg.io.Layout;
@@ -7,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,6 +46,30 @@ public final class DecodedManifest implements ManifestCache.Sized {
         };
         this.entries = fields.isEmpty() ? listing.bareFiles(decode) : listing.files(decode);
         ranges.forEach((field, column) -> blockRanges.put(field, byBlock(column)));
+    }
+
+    /** The ranges of a manifest's blocks: a hundredth of its size, and enough to pass over it. It stays cached when the whole does not. */
+    public record Outline(Schema written, int blocks, Map<Ranges.Field, List<DataFile.@Nullable Range>> ranges)
+            implements ManifestCache.Sized {
+        /** A wanted field that it lacks may hold any value. */
+        public boolean rulesOut(Ranges wanted, Predicate<ColumnRanges> mayMatch) {
+            Cursor cursor = new Cursor(wanted, ranges);
+            return IntStream.range(0, blocks).noneMatch(block -> mayMatch.test(cursor.at(block)));
+        }
+
+        @Override
+        public long heapBytes() {
+            return BYTES_PER_MANIFEST + (long) BYTES_PER_RANGE * blocks * ranges.size();
+        }
+    }
+
+    /** With the fields of an earlier one too. */
+    public Outline outline(@Nullable Outline earlier) {
+        Map<Ranges.Field, List<DataFile.@Nullable Range>> all = new HashMap<>(blockRanges);
+        if (earlier != null) {
+            all.putAll(earlier.ranges());
+        }
+        return new Outline(written, (entries.size() + FILES_PER_BLOCK - 1) / FILES_PER_BLOCK, all);
     }
 
     /** The schema in the manifest's header. */
@@ -105,11 +130,15 @@ public final class DecodedManifest implements ManifestCache.Sized {
         private int index;
 
         Cursor(Ranges wanted, Map<Ranges.Field, List<DataFile.@Nullable Range>> byField) {
-            columnIds = new int[wanted.byColumn().size()];
+            int[] known = new int[wanted.byColumn().size()];
             wanted.byColumn().forEach((columnId, field) -> {
-                columnIds[columns.size()] = columnId;
-                columns.add(Objects.requireNonNull(byField.get(field)));
+                List<DataFile.@Nullable Range> column = byField.get(field);
+                if (column != null) {
+                    known[columns.size()] = columnId;
+                    columns.add(column);
+                }
             });
+            columnIds = Arrays.copyOf(known, columns.size());
         }
 
         Cursor at(int newIndex) {

@@ -65,6 +65,11 @@ public record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongC
         return write(token, origins, DeadFile.SCREENED);
     }
 
+    @Override
+    public DeadFile writePlaced(long token, DeadSet origins) {
+        return write(token, origins, DeadFile.PLACED);
+    }
+
     private DeadFile write(long token, DeadSet origins, String kind) {
         byte[] bytes = origins.encode();
         DeadFile file = new DeadFile(write(token, kind, out -> out.write(bytes), ENDING), origins.size());

@@ -69,7 +69,7 @@ public final class RetainedNames {
                         path -> read(Objects.requireNonNull(listings.get(path)).get())),
                 hashes(retained.stream()
                         .flatMap(store -> store.deadFiles().stream())
-                        .flatMap(path -> Stream.of(path, path + IcebergDeadFiles.TWIN))));
+                        .flatMap(path -> Stream.of(path, path + IcebergDeadFiles.TWIN, path + IcebergMaskFiles.ENDING))));
     }
 
     /** Names are unique, so it does not matter how a path is spelled. */
@@ -97,7 +97,7 @@ public final class RetainedNames {
 
     private static OfSnapshot read(Snapshot pointer, FileIO io, Layout layout) {
         StoredSnapshot stored = StoredSnapshot.load(io, layout.resolve(pointer.metadata()), pointer.id());
-        List<String> own = new ArrayList<>(List.of(pointer.metadata()));
+        List<String> own = new ArrayList<>(List.of(pointer.metadata(), pointer.metadata() + IcebergMaskFiles.ENDING));
         DeadEnd.listOf(stored.table()).ifPresent(own::add);
         Optional.ofNullable(stored.snapshot().manifestListLocation()).ifPresent(own::add);
         return new OfSnapshot(own, stored.listings());

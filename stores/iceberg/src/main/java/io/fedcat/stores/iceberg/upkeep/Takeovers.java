@@ -133,9 +133,10 @@ public record Takeovers(
                         .reduce(new Traces(Optional.empty(), fence.highest()), Traces::plus));
     }
 
-    /** A dead file's copy that a collector has written again has its first writer's token, and so says nothing of that writer. */
+    /** A dead file's copy that a collector has written again has its first writer's token, and so says nothing of that writer. Nor do masks. */
     private Stream<FileInfo> withoutLaterCopies(Stream<FileInfo> files) {
         return files
+                .filter(file -> !file.location().endsWith(IcebergMaskFiles.ENDING))
                 .collect(Collectors.toMap(
                         file -> file.location().endsWith(IcebergDeadFiles.TWIN)
                                 ? layout.metadataDirectory()
