@@ -1,5 +1,11 @@
 package io.fedcat.engines.duckdb;
 
+import java.util.HashSet;
+import io.fedcat.stores.FileStore;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.file.DataFile;
 import static java.util.stream.Collectors.toSet;
 
 import io.fedcat.engines.splits.CutSource;
@@ -39,7 +45,8 @@ final class Follower {
     /** A hand-off's files take long, and the newest rows must not wait behind them. */
     private static final int MAX_ROUNDS_AT_ONCE = 8;
 
-    private record Listing(Source source, Set<String> paths) {}
+    /** @param loose the paths of the files that its snapshot lacks */
+    private record Listing(Source source, Set<String> loose) {}
 
     private final Stores stores;
     private final Table first;
@@ -51,6 +58,7 @@ final class Follower {
     /** Only its own thread uses these. */
     private final Map<String, Listing> listings = new HashMap<>();
 
+    private final Set<String> replaced = new HashSet<>();
     private final Queue<CompletableFuture<?>> fetching = new ConcurrentLinkedQueue<>();
     private @Nullable Set<String> cached;
     private CompletableFuture<?> keeping = CompletableFuture.completedFuture(true);
@@ -122,7 +130,7 @@ final class Follower {
     }
 
     private void fetchCached(TableScan scan) {
-        Cover cover = stores.cache(scan.table()).signed().available(scan.table(), any -> true);
+        Cover cover = stores.cache(scan.table()).signed().available(scan.table(), any -> true, any -> true);
         CachedFiles.forgetReplaced(scan.table(), cover);
         Set<String> before = cached;
         cached = cover.pieces().stream().map(piece -> piece.file().path()).collect(toSet());
@@ -142,27 +150,43 @@ final class Follower {
         }
     }
 
+    /** It reads only the manifests that are new, so a long history costs nothing. */
     private void fetchStored(TableScan scan, Source source) {
         Listing before = listings.get(source.name());
-        if (before != null
-                && (before.paths().size() == MAX_FILES
-                        || before.source().files().equals(source.files()))) {
+        FileBounds bounds = source.files();
+        if (before != null && before.source().files().equals(bounds)) {
             return;
         }
-        List<Split.OfFile> all;
-        try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
-            all = splits.limit(MAX_FILES).map(Split.OfFile.class::cast).toList();
+        FileStore store = stores.files(scan.table(), source);
+        Projection none = Projection.of(scan.table(), source, List.of());
+        Map<String, DataFile> came = new HashMap<>();
+        try (Stream<DataFile> loose = store.plan(new FileBounds(null, bounds.manifests()), none, none, any -> true)) {
+            loose.forEach(file -> came.put(file.path(), file));
         }
-        Set<String> paths = all.stream().map(split -> split.file().path()).collect(toSet());
-        listings.put(source.name(), new Listing(source, paths));
-        if (before == null || all.size() == MAX_FILES) {
+        listings.put(source.name(), new Listing(source, Set.copyOf(came.keySet())));
+        if (before == null || !before.source().location().equals(source.location())) {
             return;
         }
-        LocalCopyCache.ofThisProcess()
-                .forget(scan.table().id(), "", path -> before.paths().contains(path) && !paths.contains(path));
-        List<Split.OfFile> fresh = all.stream()
-                .filter(split -> !before.paths().contains(split.file().path()))
+        Set<String> went = new HashSet<>(before.loose());
+        Snapshot from = before.source().files().snapshot();
+        Snapshot to = bounds.snapshot();
+        if (to != null && !to.equals(from)) {
+            FileStore.Difference folded = from == null
+                    ? new FileStore.Difference(Set.of(), store.plan(new FileBounds(to, List.of()), none, none, any -> true).limit(MAX_FILES).toList())
+                    : store.difference(from, to, none);
+            folded.added().forEach(file -> came.put(file.path(), file));
+            went.addAll(folded.removed());
+        }
+        List<Split.OfFile> fresh = came.values().stream()
+                .filter(file -> !went.contains(file.path()))
+                .limit(MAX_FILES)
+                .map(file -> new Split.OfFile(source.name(), file))
                 .toList();
+        went.removeAll(came.keySet());
+        replaced.addAll(went);
+        LocalCopyCache copies = LocalCopyCache.ofThisProcess();
+        copies.forget(scan.table().id(), "", replaced::contains);
+        replaced.retainAll(copies.pathsOf(scan.table().id()));
         inBackground(atEnd -> new ListedFiles(
                         scan,
                         source,

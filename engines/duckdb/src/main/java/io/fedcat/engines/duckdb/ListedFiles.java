@@ -1,5 +1,7 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.data.error.StoreException;
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
@@ -27,18 +29,42 @@ import org.roaringbitmap.RoaringBitmap;
  * @param all whether the source has no other files that the scan needs
  */
 record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean all) {
-    /** It passes over a file whose values need converting, or whose local copy has no room. */
-    static ListedFiles first(long most, Stores stores, TableScan scan, Source source, Database database) {
+    /** So few are fetched while the query is still planned, and cannot yet be cancelled. */
+    private static final int FEW_FILES = 32;
+
+    /**
+     * Lists them, and passes over a file whose values need converting, or whose local copy has no room. The copies of many files are
+     * taken only when the result is asked for, so that the cache's files get their room first.
+     *
+     * @param fetches whether to fetch a few files at once
+     */
+    static Supplier<ListedFiles> first(
+            long most, Stores stores, TableScan scan, Source source, Database database, boolean fetches) {
         if (most == 0) {
-            return new ListedFiles(scan, source, List.of(), false);
+            return () -> new ListedFiles(scan, source, List.of(), false);
         }
+        List<Split.OfFile> seen;
         try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
-            List<Split.OfFile> seen =
-                    splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
+            seen = splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
+        }
+        Supplier<ListedFiles> taking = () -> {
             List<LocalFile> files =
                     localFiles(seen.stream().limit(most).toList(), stores, scan, source, database::afterClose);
             return new ListedFiles(scan, source, files, files.size() == seen.size());
+        };
+        if (!fetches || seen.size() > FEW_FILES || source.showsAttachedTable()) {
+            return taking;
         }
+        ListedFiles few = taking.get();
+        List<LocalFile> lacking = few.files.stream()
+                .filter(file -> file.copy() != null && !LocalFile.hasCopy(scan, file.split(), FileAccess.DIRECT))
+                .toList();
+        try {
+            new ListedFiles(scan, source, lacking, false).check(stores, () -> false);
+        } catch (StoreException metAgainByTheCheck) {
+            // The query fails when it is read, as for any other file.
+        }
+        return () -> few;
     }
 
     /** For {@code atEnd}, see {@link LocalFile#of}. */

@@ -48,6 +48,7 @@ final class ReadAhead {
 
     /** Starts to find what a table's cache has, for which a row store must be asked about corrections. */
     static Supplier<Cover> cover(Stores stores, Table table) {
+        stores.deadRows().expect(table);
         CompletableFuture<Cover> cover = Threads.start(() ->
                 stores.cache(table).signed().available(table, any -> true, file -> CachedFiles.hasCopy(table, file)));
         return () -> Threads.await(cover);

@@ -294,7 +294,7 @@ public final class SqlEngine {
                         stores,
                         trial.needOf(tables.get(index), bet),
                         bet,
-                        covers.get(index).get(),
+                        covers.get(index),
                         query.readsRows(),
                         options,
                         database,

@@ -1,5 +1,7 @@
 package io.fedcat.engines.duckdb;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import io.fedcat.model.table.Source;
 import static java.util.stream.Collectors.joining;
 
@@ -43,58 +45,71 @@ record TableView(
             Stores stores,
             Need need,
             EarlyStop bet,
-            Cover cover,
+            Supplier<Cover> covering,
             boolean readsRows,
             SqlOptions options,
             Database database,
             Phases phases) {
-        phases.end("cache index");
         TableScan scan = need.scan();
         boolean isDeep = scan.columns().stream().anyMatch(column -> listsIn(column.type()) > MOST_LISTS);
         long most = need.mayStopEarly() || isDeep ? 0 : options.mostListedFiles();
-        CachedFiles.forgetReplaced(scan.table(), cover);
-        RecentRows recent = new RecentRows(stores, scan.table(), cover);
-        List<Split> lanes = new ArrayList<>(recent.splits());
-        long counted = 0;
-        for (Split split : scan.laneSplitsThroughCache(stores, recent.rest())) {
-            OptionalLong rows = scan.columns().isEmpty() ? scan.exactRows(stores, split) : OptionalLong.empty();
-            if (rows.isPresent()) {
-                counted += rows.getAsLong();
-            } else {
-                lanes.add(split);
+        List<CompletableFuture<Stored>> listing = scan.table().sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .map(source -> Threads.start(() -> stored(stores, need, source, most, readsRows, database)))
+                .toList();
+        try {
+            Cover cover = covering.get();
+            phases.end("cache index");
+            CachedFiles.forgetReplaced(scan.table(), cover);
+            RecentRows recent = new RecentRows(stores, scan.table(), cover);
+            List<Split> lanes = new ArrayList<>(recent.splits());
+            long counted = 0;
+            for (Split split : scan.laneSplitsThroughCache(stores, recent.rest())) {
+                OptionalLong rows = scan.columns().isEmpty() ? scan.exactRows(stores, split) : OptionalLong.empty();
+                if (rows.isPresent()) {
+                    counted += rows.getAsLong();
+                } else {
+                    lanes.add(split);
+                }
             }
-        }
-        ReadAhead readers = new ReadAhead(recent, scan, bet.meterOf(need, stores));
-        if (readsRows && !need.mayStopEarly()) {
-            readers.start(lanes, database);
-        }
-        CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
-        phases.end("cached files");
-        List<ListedFiles> listed = new ArrayList<>();
-        for (Source source : scan.table().sources()) {
-            if (source.kind() == SourceKind.FILES) {
-                OptionalLong rows = scan.columns().isEmpty() && !need.mayStopEarly()
-                        ? scan.exactRows(stores, source)
-                        : OptionalLong.empty();
-                counted += rows.orElse(0);
-                listed.add(
-                        rows.isPresent()
-                                ? new ListedFiles(scan, source, List.of(), true)
-                                : ListedFiles.first(most, stores, scan, source, database));
+            ReadAhead readers = new ReadAhead(recent, scan, bet.meterOf(need, stores));
+            if (readsRows && !need.mayStopEarly()) {
+                readers.start(lanes, database);
             }
+            CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
+            phases.end("cached files");
+            List<Stored> stored = listing.stream().map(Threads::await).toList();
+            List<ListedFiles> listed = stored.stream().map(some -> some.listed.get()).toList();
+            phases.end("manifests");
+            return new TableView(
+                    stores,
+                    scan,
+                    listed,
+                    cached,
+                    lanes.stream()
+                            .filter(split -> !cached.files().containsKey(split))
+                            .toList(),
+                    counted + stored.stream().mapToLong(Stored::counted).sum(),
+                    need.testedForNull(),
+                    readers);
+        } finally {
+            // No copy may be taken once the database is closed.
+            listing.forEach(some -> some.handle((done, failure) -> true).join());
         }
-        phases.end("manifests");
-        return new TableView(
-                stores,
-                scan,
-                listed,
-                cached,
-                lanes.stream()
-                        .filter(split -> !cached.files().containsKey(split))
-                        .toList(),
-                counted,
-                need.testedForNull(),
-                readers);
+    }
+
+    /** @param counted the rows that need not be read */
+    private record Stored(Supplier<ListedFiles> listed, long counted) {}
+
+    private static Stored stored(
+            Stores stores, Need need, Source source, long most, boolean readsRows, Database database) {
+        TableScan scan = need.scan();
+        OptionalLong rows = scan.columns().isEmpty() && !need.mayStopEarly()
+                ? scan.exactRows(stores, source)
+                : OptionalLong.empty();
+        return rows.isPresent()
+                ? new Stored(() -> new ListedFiles(scan, source, List.of(), true), rows.getAsLong())
+                : new Stored(ListedFiles.first(most, stores, scan, source, database, readsRows), 0);
     }
 
     private static int listsIn(ColumnType type) {

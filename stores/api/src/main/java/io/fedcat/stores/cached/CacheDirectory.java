@@ -62,7 +62,15 @@ public interface CacheDirectory {
     record Signed(CachedFile file, Voucher voucher) {}
 
     /** It is empty unless a worker has signed the file. */
-    Optional<Signed> signed(DataFile file, Projection allColumns);
+    default Optional<Signed> signed(DataFile file, Projection allColumns) {
+        return signed(file, allColumns, false);
+    }
+
+    /** @param isToBeRead whether its rows will be read at once. A small remote file is then fetched only once, for both. */
+    Optional<Signed> signed(DataFile file, Projection allColumns, boolean isToBeRead);
+
+    /** Whether each request takes long. */
+    boolean isRemote();
 
     /** The names of the keys that are trusted now. */
     Set<String> listSigners();

@@ -239,19 +239,18 @@ public final class DeadRows {
         return of(table, table.edits().dead());
     }
 
-    /** Begins to read a cut's newest dead file, for a caller who has other requests to wait for. That caller meets any failure later. */
+    /** Begins to read a cut's new dead files, for a caller who has other requests to wait for. That caller meets any failure later. */
     public void expect(Table table) {
-        List<DeadFile> dead = table.edits().dead().stream()
-                .filter(file -> !file.holdsGraves())
-                .toList();
-        if (dead.isEmpty()) {
-            return;
-        }
-        SetKey newest =
-                new SetKey(Tenancy.of(table, table.editStore().orElseThrow()), List.of(dead.get(dead.size() - 1)));
-        if (!known.asMap().containsKey(newest) && !reads.isUnderWay(newest) && readsAhead.tryAcquire()) {
-            var unused = CompletableFuture.runAsync(() -> of(table, newest.dead), READERS)
-                    .whenComplete((read, failure) -> readsAhead.release());
+        expect(table, table.edits().ofOrigins());
+    }
+
+    private void expect(Table table, List<DeadFile> files) {
+        for (int i = files.size() - 1; i >= 0; i--) {
+            SetKey one = new SetKey(Tenancy.of(table, table.editStore().orElseThrow()), List.of(files.get(i)));
+            if (!known.asMap().containsKey(one) && !reads.isUnderWay(one) && readsAhead.tryAcquire()) {
+                var unused = CompletableFuture.runAsync(() -> of(table, one.dead), READERS)
+                        .whenComplete((read, failure) -> readsAhead.release());
+            }
         }
     }
 
@@ -276,9 +275,14 @@ public final class DeadRows {
                 new SetKey(Tenancy.of(table, home), files),
                 DeadSet.class,
                 DeadSet::heapBytes,
-                () -> last == 0
-                        ? stores.files(table, home).deadFiles().read(files.get(0))
-                        : of(table, files.subList(0, last)).plus(of(table, files.subList(last, last + 1))));
+                () -> {
+                    if (last == 0) {
+                        return stores.files(table, home).deadFiles().read(files.get(0));
+                    }
+                    // The others are read meanwhile.
+                    expect(table, files.subList(1, last + 1));
+                    return of(table, files.subList(0, last)).plus(of(table, files.subList(last, last + 1)));
+                });
     }
 
     /**

@@ -1,5 +1,9 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import io.fedcat.stores.StoreThreads;
+import io.fedcat.data.util.Futures;
 import io.fedcat.stores.iceberg.metadata.DecodedManifest.Outline;
 import org.apache.iceberg.ManifestFile;
 import java.util.stream.Collectors;
@@ -35,6 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class FileListing {
     /** They are read in parallel, and held in memory until their files have been taken. */
     private static final int MANIFESTS_AT_ONCE = 8;
+
+    /** Reading one mostly waits, so the threads of parallel streams would be too few. Each may hold 64 MiB. */
+    private static final StoreThreads READERS = new StoreThreads(
+            "manifests", (int) Math.max(2, Math.min(32, Runtime.getRuntime().maxMemory() >> 26)));
 
     /** @param schemas those that the files were written under. They are empty for an attached table. */
     private record SnapshotManifests(List<Listing> listings, List<Schema> schemas) implements ManifestCache.Sized {
@@ -138,8 +146,7 @@ final class FileListing {
     private Stream<DataFile> filesOf(List<Part> parts, Predicate<ColumnRanges> mayMatch) {
         return IntStream.iterate(0, first -> first < parts.size(), first -> first + MANIFESTS_AT_ONCE)
                 .mapToObj(first -> parts.subList(first, Math.min(first + MANIFESTS_AT_ONCE, parts.size())))
-                .flatMap(some -> (areWorthThreads(some) ? some.parallelStream() : some.stream())
-                        .map(part -> select(part, mayMatch)).toList().stream())
+                .flatMap(some -> selectAll(some, mayMatch))
                 .flatMap(List::stream);
     }
 
@@ -153,6 +160,12 @@ final class FileListing {
                 .stream()
                 .map(part -> select(part, any -> true))
                 .iterator();
+    }
+
+    private Stream<List<DataFile>> selectAll(List<Part> parts, Predicate<ColumnRanges> mayMatch) {
+        return areWorthThreads(parts)
+                ? READERS.map(parts, part -> select(part, mayMatch)).stream()
+                : parts.stream().map(part -> select(part, mayMatch));
     }
 
     private List<Part> partsOf(Snapshot snapshot) {
@@ -177,7 +190,7 @@ final class FileListing {
 
     private Part partOf(Manifest manifest) {
         String path = store.layout().resolveManifest(manifest.path());
-        return new Part(path, () -> Listing.loose(store.io(), path, manifest.rows()), this::rangesUnder, false);
+        return new Part(path, () -> Listing.fetchLoose(store.io(), path, manifest.rows()), this::rangesUnder, false);
     }
 
     private Ranges rangesUnder(Schema written) {
@@ -208,7 +221,7 @@ final class FileListing {
 
     /** The earlier fields are kept, or two queries that filter on different columns would evict each other's. */
     private DecodedManifest decode(Part part, @Nullable DecodedManifest earlier) {
-        Listing listing = part.listing().get();
+        Listing listing = part.listing().get().fetched();
         Schema written = earlier == null ? listing.schema() : earlier.written();
         Set<Ranges.Field> fields =
                 new HashSet<>(part.ranges().apply(written).byColumn().values());

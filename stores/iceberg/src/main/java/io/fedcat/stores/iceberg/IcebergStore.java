@@ -332,7 +332,7 @@ public final class IcebergStore implements FileStore {
 
     @Override
     public OriginRuns originsOf(io.fedcat.data.file.DataFile file) {
-        return OriginReader.read(SignedFileIO.of(io, file), new LocalFileIO(), file);
+        return OriginReader.read(SignedFileIO.of(cache.ioFor(file, io), file), new LocalFileIO(), file);
     }
 
     @Override
@@ -385,7 +385,7 @@ public final class IcebergStore implements FileStore {
                         && attachedFiles.matchesSums(into, file, columns, fields))) {
             requireLength(file);
             InputFile input =
-                    SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path(), file.bytes());
+                    SignedFileIO.of(columns.attached() == null ? cache.ioFor(file, io) : attachedFiles.ioFor(columns), file).newInputFile(file.path(), file.bytes());
             LocalCopies.copy(asPlanned(input, access), fields, into);
             return seal.get();
         }

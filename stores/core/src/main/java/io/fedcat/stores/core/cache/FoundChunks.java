@@ -1,5 +1,7 @@
 package io.fedcat.stores.core.cache;
 
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cached.CacheDirectory;
 import io.fedcat.stores.cached.Chunk;
@@ -25,6 +27,11 @@ final class FoundChunks {
     private static final Duration REFRESH_AFTER = Duration.ofMillis(500);
     private static final Duration USABLE_FOR = Duration.ofSeconds(5);
 
+    /** A replaced file stays for longer. */
+    private static final Duration USABLE_BY_QUERIES_FOR = Duration.ofMinutes(1);
+
+    private static final long FEW_RECORDS = 4_096;
+
     private record Listed(Index index, long atNanos) {
         boolean isOlderThan(Duration age) {
             return System.nanoTime() - atNanos >= age.toNanos();
@@ -37,7 +44,7 @@ final class FoundChunks {
     private final HeadRequests heads;
     private final AtomicReference<@Nullable Table> expected = new AtomicReference<>();
     private final AtomicBoolean refreshing = new AtomicBoolean();
-    private volatile Listed newest = new Listed(Index.NONE, System.nanoTime() - USABLE_FOR.toNanos());
+    private volatile Listed newest = new Listed(Index.NONE, System.nanoTime() - USABLE_BY_QUERIES_FOR.toNanos());
 
     FoundChunks(Executor threads) {
         this.threads = threads;
@@ -60,12 +67,15 @@ final class FoundChunks {
         }
     }
 
-    List<Chunk> forCut(CacheDirectory directory, Table table) {
+    /** @param isForAQuery whether the caller reads around a file that is gone, and minds waiting */
+    List<Chunk> forCut(CacheDirectory directory, Table table, boolean isForAQuery) {
         expect(directory, table);
         Listed listed = newest;
-        if (segments.follow(directory, table).isEmpty() || listed.isOlderThan(USABLE_FOR)) {
+        boolean isBusy = !segments.follow(directory, table).isEmpty();
+        boolean suffices = !isBusy && isForAQuery && directory.isRemote() && suffices(listed, table);
+        if (!suffices && (!isBusy || listed.isOlderThan(USABLE_FOR))) {
             listed = refresh(directory);
-        } else if (listed.isOlderThan(REFRESH_AFTER) && refreshing.compareAndSet(false, true)) {
+        } else if (listed.isOlderThan(suffices ? USABLE_FOR : REFRESH_AFTER) && refreshing.compareAndSet(false, true)) {
             threads.execute(() -> refreshInBackground(directory));
         }
         Map<String, Chunk> all = new HashMap<>();
@@ -99,6 +109,23 @@ final class FoundChunks {
                         segments.search(directory, table, indexed).stream(),
                         revisions.follow(directory, table, indexed).stream())
                 .toList();
+    }
+
+    /** Whether the records that an index lacks are quicker to read from their logs than a newer one is to find. */
+    private static boolean suffices(Listed listed, Table table) {
+        if (listed.isOlderThan(USABLE_BY_QUERIES_FOR)) {
+            return false;
+        }
+        long lacking = 0;
+        for (Source source : table.sources()) {
+            if (source.kind() == SourceKind.ROWS && !source.lanes().start().equals(source.lanes().end())) {
+                return false;
+            }
+            if (source.kind() == SourceKind.LOG) {
+                lacking += FoundSegments.beyond(listed.index.chunks(), source);
+            }
+        }
+        return lacking <= FEW_RECORDS;
     }
 
     private Listed refresh(CacheDirectory directory) {

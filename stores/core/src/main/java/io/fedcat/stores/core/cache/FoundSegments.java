@@ -175,6 +175,13 @@ final class FoundSegments {
         reached.put(chunk.schema().source(), positions);
     }
 
+    /** How many positions a log shows beyond some chunks, as far as that matters. */
+    static long beyond(List<Chunk> chunks, Source log) {
+        Map<String, long[]> reached = new HashMap<>();
+        chunks.forEach(chunk -> raise(reached, chunk));
+        return beyond(reached, log, IntStream.range(0, log.lanes().count()));
+    }
+
     private static long beyond(Map<String, long[]> reached, Table table) {
         return table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)

@@ -74,19 +74,23 @@ public final class SignedFiles {
 
     /** Covers some of a cut's sources. Whatever no voucher bears out is a gap. */
     public Cover available(Table table, Predicate<Source> wanted) {
-        return available(table, wanted, any -> true);
+        return available(table, wanted, any -> true, false);
     }
 
     /** For a reader that has copies of some files, and would have to wait for the others. */
     public Cover available(Table table, Predicate<Source> wanted, Predicate<CachedFile> isAtHand) {
+        return available(table, wanted, isAtHand, true);
+    }
+
+    private Cover available(Table table, Predicate<Source> wanted, Predicate<CachedFile> isAtHand, boolean copies) {
         List<Source> sources = table.sources().stream()
                 .filter(source -> source.kind() != SourceKind.FILES && wanted.test(source))
                 .toList();
         List<Chunk> listed = !sources.isEmpty() && TableCache.homeOf(table).isPresent() && TableCache.hasLaneRows(table)
-                ? cache.findIfItAnswers(table)
+                ? cache.findIfItAnswers(table, copies)
                 : List.of();
         return SourceCover.join(sources.stream()
-                .map(source -> cover(table, source, listed, isAtHand))
+                .map(source -> cover(table, source, listed, isAtHand, copies))
                 .toList());
     }
 
@@ -117,7 +121,7 @@ public final class SignedFiles {
         List<Chunk> doubtful = chunks.stream()
                 .filter(chunk -> doubtsAll || !directory.isNamedAsSigned(chunk.file()))
                 .toList();
-        return atOnce(doubtful, file -> open(table, file).isEmpty() ? Optional.of(file) : Optional.empty());
+        return atOnce(doubtful, file -> open(table, file, false).isEmpty() ? Optional.of(file) : Optional.empty());
     }
 
     /** Each process that signs adds a key, and the oldest make room. */
@@ -156,13 +160,13 @@ public final class SignedFiles {
         }
     }
 
-    private SourceCover cover(Table table, Source source, List<Chunk> listed, Predicate<CachedFile> isAtHand) {
+    private SourceCover cover(Table table, Source source, List<Chunk> listed, Predicate<CachedFile> isAtHand, boolean copies) {
         if (listed.isEmpty()) {
             return SourceCover.none(source);
         }
         try {
             VouchedRows rows = new VouchedRows(stores, table, source);
-            SourceCover cover = vouchedAmong(table, source, rows, listed, isAtHand);
+            SourceCover cover = vouchedAmong(table, source, rows, listed, isAtHand, copies);
             if (cover.gaps().isEmpty() || listed.stream().allMatch(this::mayBeSigned)) {
                 return cover;
             }
@@ -170,7 +174,7 @@ public final class SignedFiles {
                             listed.stream(), cache.fetch(() -> ofRenderers(table), late -> {}).stream())
                     .distinct()
                     .toList();
-            return vouchedAmong(table, source, rows, more, isAtHand);
+            return vouchedAmong(table, source, rows, more, isAtHand, copies);
         } catch (StoreException leftToThePlainRead) {
             return SourceCover.none(source);
         }
@@ -188,7 +192,7 @@ public final class SignedFiles {
     }
 
     private SourceCover vouchedAmong(
-            Table table, Source source, VouchedRows rows, List<Chunk> listed, Predicate<CachedFile> isAtHand) {
+            Table table, Source source, VouchedRows rows, List<Chunk> listed, Predicate<CachedFile> isAtHand, boolean copies) {
         List<Chunk> hopeful = listed.stream().filter(this::mayBeSigned).toList();
         SourceCover best = FilesAtHand.prefer(
                 cache.choose(table, source, hopeful),
@@ -199,19 +203,18 @@ public final class SignedFiles {
         List<Chunk> named = Stream.concat(
                         best.uses().stream().map(SourceCover.Use::chunk), best.patches().all().stream())
                 .toList();
-        readRegisterFor(table, named);
+        long unknown = named.stream().filter(chunk -> remembered(chunk.file()).isEmpty()).count();
+        readRegisterFor(table, unknown);
+        boolean areToBeRead = copies && unknown <= READERS_AT_ONCE;
         return cache.choose(
                 table,
                 source,
                 atOnce(
                         named,
-                        file -> open(table, file).flatMap(opened -> rows.chunkOf(opened.signed(), opened.outdated()))));
+                        file -> open(table, file, areToBeRead).flatMap(opened -> rows.chunkOf(opened.signed(), opened.outdated()))));
     }
 
-    private void readRegisterFor(Table table, List<Chunk> chunks) {
-        long unknown = chunks.stream()
-                .filter(chunk -> remembered(chunk.file()).isEmpty())
-                .count();
+    private void readRegisterFor(Table table, long unknown) {
         if (unknown >= FILES_WORTH_A_REGISTER && isDue(registerReadAt)) {
             cache.fetch(() -> Register.read(cache.directory(table)), late -> {})
                     .forEach(file ->
@@ -255,11 +258,11 @@ public final class SignedFiles {
         return Objects.requireNonNullElse(byPath.getIfPresent(file.path()), Optional.empty());
     }
 
-    private Optional<OpenedFile> open(Table table, CachedFile file) {
+    private Optional<OpenedFile> open(Table table, CachedFile file, boolean isToBeRead) {
         return Objects.requireNonNullElseGet(byPath.getIfPresent(file.path()), () -> {
             Projection columns = Projection.all(table, TableCache.requireHome(table));
             Optional<OpenedFile> opened = cache.fetch(
-                            () -> cache.directory(table).signed(file.listed(), columns), late -> {})
+                            () -> cache.directory(table).signed(file.listed(), columns, isToBeRead), late -> {})
                     .map(signed -> new OpenedFile(signed, new ConcurrentHashMap<>()));
             byPath.put(file.path(), opened);
             return opened;

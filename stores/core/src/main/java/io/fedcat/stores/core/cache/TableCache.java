@@ -290,12 +290,21 @@ public final class TableCache {
 
     /** The chunks of the index, and the segments of the cut's heads. */
     List<Chunk> find(Table table) {
-        return requests.await(() -> found.forCut(directory(table), table), PATIENCE_FOR_INDEX, late -> {});
+        return find(table, false);
+    }
+
+    private List<Chunk> find(Table table, boolean isForAQuery) {
+        return requests.await(() -> found.forCut(directory(table), table, isForAQuery), PATIENCE_FOR_INDEX, late -> {});
     }
 
     List<Chunk> findIfItAnswers(Table table) {
+        return findIfItAnswers(table, false);
+    }
+
+    /** @param isForAQuery whether the caller reads around a file that is gone, and minds waiting */
+    List<Chunk> findIfItAnswers(Table table, boolean isForAQuery) {
         try {
-            return find(table);
+            return find(table, isForAQuery);
         } catch (StoreException e) {
             LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
             return List.of();

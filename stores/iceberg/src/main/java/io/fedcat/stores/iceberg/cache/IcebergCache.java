@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.cache;
 
+import org.apache.iceberg.io.FileIO;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.BatchReader;
@@ -90,6 +91,7 @@ public final class IcebergCache implements CacheDirectory {
     private final String notes;
     private final String ownPrefix;
     private final Signers signers;
+    private final FreshBytes fetchedLately;
     private final Optional<CachedDraft.Vouching> vouching;
 
     public IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt) {
@@ -105,6 +107,7 @@ public final class IcebergCache implements CacheDirectory {
         this.signers = signers;
         this.vouching = vouching;
         this.io = io;
+        this.fetchedLately = new FreshBytes(io);
         this.layout = layout;
         this.restoredAt = restoredAt;
         this.isLocal = new Location(layout.home()).isLocal();
@@ -211,10 +214,21 @@ public final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public Optional<Signed> signed(DataFile file, Projection allColumns) {
-        return SignedFile.open(io, file, FileField.ofCached(allColumns), signers, any -> true)
+    public boolean isRemote() {
+        return !isLocal;
+    }
+
+    /** What to read a cached file through, if its voucher may just have been checked. */
+    public FileIO ioFor(DataFile file, FileIO otherwise) {
+        return fetchedLately.ifKept(file, otherwise);
+    }
+
+    @Override
+    public Optional<Signed> signed(DataFile file, Projection allColumns, boolean isToBeRead) {
+        FileIO fetched = isLocal ? io : fetchedLately.fetch(file, isToBeRead);
+        return SignedFile.open(fetched, file, FileField.ofCached(allColumns), signers, any -> true)
                 // It has no bounds then, as when a column has been widened since.
-                .or(() -> SignedFile.open(io, file, FileField.withOrigin(List.of()), signers, any -> true))
+                .or(() -> SignedFile.open(fetched, file, FileField.withOrigin(List.of()), signers, any -> true))
                 .map(opened -> {
                     try (opened) {
                         Voucher voucher = Voucher.decode(opened.statement(), file.rows());

@@ -1,5 +1,8 @@
 package io.fedcat.stores.iceberg.metadata;
 
+import java.io.InputStream;
+import io.fedcat.stores.parquet.bounded.HeapBudget;
+import io.fedcat.stores.iceberg.io.BytesAtHand;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.stores.parquet.bounded.BoundedAvroIO;
@@ -42,6 +45,28 @@ public record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSp
                     new LooseManifest(path, io.newInputFile(path).getLength(), rows);
             return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
         } catch (RuntimeException e) {
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
+        }
+    }
+
+    /** As {@link #loose} and then {@link #fetched}, in one request. */
+    public static Listing fetchLoose(FileIO io, String path, long rows) {
+        return loose(fetch(io, path), path, rows);
+    }
+
+    /** The same manifest in the heap, for whoever reads both its header and its files. */
+    public Listing fetched() {
+        return io instanceof BytesAtHand held && held.path().equals(manifest.path())
+                ? this
+                : new Listing(fetch(io, manifest.path()), manifest, specs);
+    }
+
+    static BytesAtHand fetch(FileIO io, String path) {
+        try (InputStream in = io.newInputFile(path).newStream()) {
+            return BytesAtHand.ofWhole(io, path, new HeapBudget(path).readAll(in));
+        } catch (TooLargeException e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
             throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
     }

@@ -49,12 +49,17 @@ public record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) 
     public static StoredSnapshot load(FileIO io, String path, long id) {
         byte[] json = MetadataJson.read(io, path);
         StoredSnapshot stored = of(io, MetadataJson.parse(path, json), id);
-        if (path.matches(".*\\.crc32c-[^/]*") && !path.endsWith(suffix(io, json, stored.snapshot))) {
+        if (!path.matches(".*\\.crc32c-[^/]*")) {
+            return stored;
+        }
+        // The list is fetched once, for its checksum and for its contents.
+        FileIO withList = Listing.fetch(io, stored.snapshot.manifestListLocation());
+        if (!path.endsWith(suffix(withList, json, stored.snapshot))) {
             throw new MissingDataException(
                     "expected %s and its manifest list to match their checksum; found them damaged. Restore them from a copy"
                             .formatted(path));
         }
-        return stored;
+        return new StoredSnapshot(withList, stored.table, stored.snapshot);
     }
 
     public static StoredSnapshot of(FileIO io, TableMetadata table, long id) {

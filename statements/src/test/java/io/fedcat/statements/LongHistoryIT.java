@@ -1,0 +1,304 @@
+package io.fedcat.statements;
+
+import io.fedcat.engines.duckdb.SqlOptions;
+import static io.fedcat.statements.CountingFileIO.requestsOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.data.row.Batch;
+import io.fedcat.data.row.Origin;
+import io.fedcat.data.row.Projection;
+import io.fedcat.data.row.Row;
+import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.recovery.purge.Purge;
+import io.fedcat.stores.NewFiles;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.EditTurn;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.render.Renderer;
+import io.fedcat.workers.turn.TableClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Counts what readers ask of an object store. Every file's origins span nearly all, so their bounds rule out none. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class LongHistoryIT {
+    private static final TableName TABLE = TableName.parse("port.loads");
+    private static final String BUCKET = "counted://bucket";
+    private static final int ROWS = 10;
+    private static final StoreSettings SETTINGS =
+            new StoreSettings(Map.of(BUCKET, Map.of("io-impl", CountingFileIO.class.getName())));
+
+    @TempDir
+    private Path dir;
+
+    private LocalCluster cluster;
+    private FedcatClient client;
+    private int originLane;
+    private final Stores stores = new Stores(SETTINGS);
+
+    @BeforeEach
+    void start() {
+        CountingFileIO.FILES.clear();
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .retention(Duration.ofSeconds(2))
+                .inMemory()
+                .start();
+        client = FedcatClient.connect(cluster.clientOptions());
+        client.submit(Commit.of(
+                        "ana",
+                        new CreateTable(
+                                TABLE,
+                                List.of(new ColumnSpec("id", ColumnType.parse("long"), false)),
+                                List.of(
+                                        SourceSpec.log("log", dir.resolve("log").toString(), 1),
+                                        SourceSpec.files("files", BUCKET + "/files")))))
+                .join()
+                .orThrow();
+    }
+
+    @AfterEach
+    void stop() {
+        try (LocalCluster nodes = cluster;
+                FedcatClient open = client) {
+            stores.close();
+        }
+    }
+
+    @Test
+    void aDeleteTellsEveryReaderWhereItsRowsWere() {
+        writeHistory(100);
+        delete(5);
+        delete(505);
+        assertColdReaderOpens(0, 2);
+
+        // No folder has stored these, and the second dead file has taken in the first.
+        delete(15);
+        ingestAndMove(5000);
+        fold();
+        assertColdReaderOpens(0, 3);
+        try (Stores cold = new Stores(SETTINGS)) {
+            assertThat(requestsOf(() -> deadRows(cold))).noneMatch(path -> path.endsWith(".avro"));
+            assertThat(dataFiles(requestsOf(() -> assertAnswer(cold, "count(id)", " WHERE id < 30", 28))))
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    void deathsThatNobodyPlacedAreSearchedOnlyUntilTheyAreFound() {
+        writeHistory(100);
+        new Editor(context(stores)).apply(() -> {
+            RowChanges.Builder changes = new RowChanges.Builder(table(), new TableClient(context(stores)).version());
+            changes.kill(new Origin(Edits.SOURCE, originLane, 502));
+            return changes.build();
+        });
+        assertColdReaderOpens(8, 1);
+
+        fold();
+        assertColdReaderOpens(0, 1);
+
+        CountingFileIO.FILES.replaceAll((path, bytes) -> {
+            bytes[bytes.length / 2] ^= (byte) (path.endsWith(".masks") ? 1 : 0);
+            return bytes;
+        });
+        assertColdReaderOpens(8, 1);
+    }
+
+    @Test
+    void aRowThatDiesInItsLogIsLookedForOnlyInNewFiles() {
+        writeHistory(100);
+        ingest(5000);
+        delete(5003);
+        assertColdReaderOpens(0, 0);
+
+        move();
+        assertColdReaderOpens(1, 1);
+        fold();
+        assertColdReaderOpens(0, 1);
+    }
+
+    @Test
+    void aPurgeErasesTheMasksOfItsRows() {
+        writeHistory(20);
+        delete(5);
+        fold();
+        List<String> before = CountingFileIO.paths()
+                .filter(path -> path.endsWith(".metadata.json.masks"))
+                .toList();
+
+        Purge purge = new Purge(context(stores));
+        await().atMost(Duration.ofMinutes(2)).until(() -> purge.round().isComplete());
+
+        assertThat(before).isNotEmpty();
+        assertThat(CountingFileIO.paths()).doesNotContainAnyElementsOf(before);
+        assertColdReaderOpens(0, 0);
+    }
+
+    @Test
+    void aCountOfAThousandFilesOpensNoneAndAScanReadsAhead() {
+        writeHistory(1000);
+        delete(5);
+        ingestAndMove(50_000);
+        try (Stores cold = new Stores(SETTINGS)) {
+            assertThat(dataFiles(requestsOf(() -> assertAnswer(cold, "count(*)", "", 10_009))))
+                    .isEmpty();
+            assertThat(requestsOf(() -> assertAnswer(cold, "count(*)", "", 10_009)))
+                    .isEmpty();
+            assertThat(new SqlEngine(cold, new SqlOptions(2, 512, 10))
+                            .query("SELECT count(DISTINCT id) FROM port.loads", CutSource.newest(client))
+                            .toList())
+                    .containsExactly(List.of(10_009L));
+        }
+    }
+
+    @Test
+    void aCountOfFewerFilesNoticesALostOne() {
+        writeHistory(3);
+        CountingFileIO.FILES.remove(dataFiles(CountingFileIO.paths().toList()).get(0));
+
+        assertThatThrownBy(() -> assertAnswer(stores, "count(*)", "", 30)).isInstanceOf(MissingDataException.class);
+    }
+
+    @Test
+    void aSmallTablesFirstQueryAsksForEachFileOnceAndItsNextForNone() {
+        writeHistory(1);
+        ingestAndMove(100);
+        ingest(200);
+        new Renderer(context(stores), Duration.ZERO).drain();
+        try (Stores cold = new Stores(SETTINGS)) {
+            assertThat(requestsOf(() -> assertAnswer(cold, "count(id)", "", 30)))
+                    .anyMatch(path -> path.contains("/cache/files/"))
+                    .doesNotHaveDuplicates();
+            assertThat(requestsOf(() -> assertAnswer(cold, "count(id)", "", 30)))
+                    .allMatch(path -> path.endsWith("/cache/indexes/"), "at most a refresh in the background");
+        }
+    }
+
+    /** Each file has the next ten ids. */
+    private void writeHistory(int count) {
+        try (EditTurn turn = EditTurn.await(context(stores), table())) {
+            StagedEdit staged = turn.begin();
+            Projection columns = Projection.all(staged.table(), staged.table().source("files"));
+            originLane = staged.originOf(0).lane();
+            assertThat(turn.commit(
+                            List.of(staged.adding(store -> {
+                                NewFiles files = store.newFiles(turn.token(), columns, null);
+                                return Optional.of(files.manifestOf(IntStream.range(0, count)
+                                        .mapToObj(file -> {
+                                            Batch.Builder rows = Batch.Builder.of(columns.types(), ROWS, 0);
+                                            for (long row = 0; row < ROWS; row++) {
+                                                rows.add(Row.of(staged.originOf(row * count + file), row, (long) file * ROWS + row));
+                                            }
+                                            turn.noteProgress();
+                                            return files.write(new ArrayDeque<>(List.of(rows.build()))::poll);
+                                        })
+                                        .toList()));
+                            })),
+                            0,
+                            "a history"))
+                    .isEmpty();
+        }
+        fold();
+    }
+
+    private void assertColdReaderOpens(int mostFiles, long deadRows) {
+        try (Stores cold = new Stores(SETTINGS)) {
+            assertThat(dataFiles(requestsOf(() -> assertThat(deadRows(cold)).isEqualTo(deadRows))))
+                    .hasSizeLessThanOrEqualTo(mostFiles);
+        }
+    }
+
+    private long deadRows(Stores reader) {
+        Table table = table();
+        return reader.deadRows().masks(table, table.source("files")).values().stream()
+                .mapToLong(RoaringBitmap::getLongCardinality)
+                .sum();
+    }
+
+    private void assertAnswer(Stores reader, String value, String condition, long expected) {
+        assertThat(new SqlEngine(reader)
+                        .query("SELECT " + value + " FROM port.loads" + condition, CutSource.newest(client))
+                        .toList())
+                .containsExactly(List.of(expected));
+    }
+
+    private static List<String> dataFiles(List<String> requests) {
+        return requests.stream()
+                .filter(path -> path.contains("/data/"))
+                .distinct()
+                .toList();
+    }
+
+    /** Each in a process of its own. */
+    private void delete(long id) {
+        try (Stores own = new Stores(SETTINGS)) {
+            assertThat(new Statements(client, own, "ana")
+                            .execute("DELETE FROM port.loads WHERE id = " + id)
+                            .rows())
+                    .isOne();
+        }
+    }
+
+    /** No file is small, so none is compacted. */
+    private void fold() {
+        try (Stores own = new Stores(SETTINGS)) {
+            new Folder(context(own), "files", Duration.ZERO, 1).drain();
+        }
+    }
+
+    private void ingest(long first) {
+        new Ingester(context(stores), "log")
+                .write(LongStream.range(first, first + ROWS)
+                        .mapToObj(id -> Map.<String, Object>of("id", id))
+                        .toList());
+    }
+
+    private void move() {
+        new Mover(context(stores), Route.of("log", "files").every(Duration.ZERO)).drain();
+    }
+
+    private void ingestAndMove(long first) {
+        ingest(first);
+        move();
+    }
+
+    private Table table() {
+        return new TableClient(context(stores)).table();
+    }
+
+    private WorkerContext context(Stores own) {
+        return WorkerContext.of(client, own, TABLE, "worker").withListener(event -> {});
+    }
+}
