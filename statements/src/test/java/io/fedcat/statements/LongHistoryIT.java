@@ -217,7 +217,7 @@ class LongHistoryIT {
                                 NewFiles files = store.newFiles(turn.token(), columns, null);
                                 return Optional.of(files.manifestOf(IntStream.range(0, count)
                                         .mapToObj(file -> {
-                                            Batch.Builder rows = Batch.Builder.of(columns.types(), ROWS, 0);
+                                            Batch.Builder rows = Batch.Builder.of(columns.types(), ROWS, 1 << 20);
                                             for (long row = 0; row < ROWS; row++) {
                                                 rows.add(Row.of(staged.originOf(row * count + file), row, (long) file * ROWS + row));
                                             }
