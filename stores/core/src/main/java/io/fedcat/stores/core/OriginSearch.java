@@ -1,5 +1,7 @@
 package io.fedcat.stores.core;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.util.Futures;
@@ -38,7 +40,7 @@ final class OriginSearch {
     /** Most deaths are of the newest rows. */
     private static final int FIRST_AT_ONCE = Math.min(8, MOST_AT_ONCE);
 
-    private static final Executor READERS = new SharedThreads("origins", MOST_AT_ONCE);
+    private static final StoreThreads READERS = new StoreThreads("origins", MOST_AT_ONCE);
 
     private final Set<String> searched = new HashSet<>();
     private DeadSet wanted;
@@ -64,7 +66,7 @@ final class OriginSearch {
      */
     List<InFile> in(Iterator<DataFile> files, Origins origins, BooleanSupplier goesOn) {
         List<InFile> found = new ArrayList<>();
-        @Nullable MissingDataException lost = null;
+        AtomicReference<@Nullable MissingDataException> lost = new AtomicReference<>();
         hasEnded = false;
         for (int most = FIRST_AT_ONCE; !wanted.isEmpty() && files.hasNext(); most = MOST_AT_ONCE) {
             List<DataFile> some = new ArrayList<>();
@@ -77,23 +79,25 @@ final class OriginSearch {
             if (wanted.isEmpty()) {
                 break;
             }
-            List<CompletableFuture<OriginRuns>> reads = some.stream()
-                    .map(file -> CompletableFuture.supplyAsync(
-                            () -> origins.of(file), some.size() == 1 ? Runnable::run : READERS))
-                    .toList();
-            for (int i = 0; i < some.size(); i++) {
+            List<Optional<OriginRuns>> read = READERS.map(some, file -> {
                 try {
-                    look(some.get(i), Futures.await(reads.get(i)), found);
+                    return Optional.of(origins.of(file));
                 } catch (MissingDataException e) {
-                    lost = e;
+                    lost.set(e);
+                    return Optional.empty();
                 }
+            });
+            for (int i = 0; i < some.size(); i++) {
+                DataFile file = some.get(i);
+                read.get(i).ifPresent(runs -> look(file, runs, found));
             }
             if (!wanted.isEmpty() && files.hasNext() && !goesOn.getAsBoolean()) {
                 return found;
             }
         }
-        if (lost != null && !wanted.isEmpty()) {
-            throw lost;
+        MissingDataException failure = lost.get();
+        if (failure != null && !wanted.isEmpty()) {
+            throw failure;
         }
         hasEnded = true;
         return found;

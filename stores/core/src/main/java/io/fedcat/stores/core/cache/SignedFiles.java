@@ -111,7 +111,7 @@ public final class SignedFiles {
         List<Chunk> signed = listed.stream()
                 .filter(chunk -> cache.directory(table).isNamedAsSigned(chunk.file()))
                 .toList();
-        return SourceCover.join(List.of(cover(table.with(then), then, signed, any -> true)));
+        return SourceCover.join(List.of(cover(table.with(then), then, signed, any -> true, false)));
     }
 
     /** Those of some files that are known to have no worker's voucher. It takes a name's word that a file has one, unless a signer's key may have gone. One thread at a time may call it. */
