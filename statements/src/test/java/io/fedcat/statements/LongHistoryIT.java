@@ -112,7 +112,8 @@ class LongHistoryIT {
         try (Stores cold = new Stores(SETTINGS)) {
             assertThat(requestsOf(() -> deadRows(cold))).noneMatch(path -> path.endsWith(".avro"));
             assertThat(dataFiles(requestsOf(() -> assertAnswer(cold, "count(id)", " WHERE id < 30", 28))))
-                    .hasSize(3);
+                    .as("the statements have left copies of the other two files")
+                    .hasSize(1);
         }
     }
 
@@ -129,9 +130,10 @@ class LongHistoryIT {
         fold();
         assertColdReaderOpens(0, 1);
 
-        CountingFileIO.FILES.replaceAll((path, bytes) -> {
-            bytes[bytes.length / 2] ^= (byte) (path.endsWith(".masks") ? 1 : 0);
-            return bytes;
+        CountingFileIO.FILES.forEach((path, bytes) -> {
+            if (path.endsWith(".masks")) {
+                bytes[bytes.length - 6] ^= 1;
+            }
         });
         assertColdReaderOpens(8, 1);
     }
