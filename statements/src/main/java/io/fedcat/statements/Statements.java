@@ -1,6 +1,5 @@
 package io.fedcat.statements;
 
-import io.fedcat.workers.edit.KilledRows;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.data.row.Origin;
 import io.fedcat.data.row.OriginColumns;
@@ -21,6 +20,7 @@ import io.fedcat.scan.verify.AttachedRows;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.KilledRows;
 import io.fedcat.workers.edit.RowChanges;
 import java.util.Collections;
 import java.util.HashSet;

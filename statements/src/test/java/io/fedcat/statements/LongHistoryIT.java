@@ -1,6 +1,5 @@
 package io.fedcat.statements;
 
-import io.fedcat.engines.duckdb.SqlOptions;
 import static io.fedcat.statements.CountingFileIO.requestsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import io.fedcat.data.row.Origin;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.Row;
 import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.ColumnSpec;
@@ -221,7 +221,10 @@ class LongHistoryIT {
                                         .mapToObj(file -> {
                                             Batch.Builder rows = Batch.Builder.of(columns.types(), ROWS, 1 << 20);
                                             for (long row = 0; row < ROWS; row++) {
-                                                rows.add(Row.of(staged.originOf(row * count + file), row, (long) file * ROWS + row));
+                                                rows.add(Row.of(
+                                                        staged.originOf(row * count + file),
+                                                        row,
+                                                        (long) file * ROWS + row));
                                             }
                                             turn.noteProgress();
                                             return files.write(new ArrayDeque<>(List.of(rows.build()))::poll);

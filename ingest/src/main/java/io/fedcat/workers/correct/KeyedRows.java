@@ -1,7 +1,7 @@
 package io.fedcat.workers.correct;
 
-import io.fedcat.workers.edit.KilledRows;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.edit.KilledRows;
 import io.fedcat.workers.edit.RowChanges;
 import java.util.ArrayList;
 import java.util.BitSet;

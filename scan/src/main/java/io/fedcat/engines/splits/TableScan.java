@@ -1,7 +1,5 @@
 package io.fedcat.engines.splits;
 
-import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.Manifest;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.file.Seal;
@@ -15,6 +13,8 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;

@@ -1,6 +1,5 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.dead.MaskFiles;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.file.Seal;
@@ -24,6 +23,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.dead.LiveCopy;
+import io.fedcat.stores.dead.MaskFiles;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.location.Location;

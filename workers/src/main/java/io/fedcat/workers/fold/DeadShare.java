@@ -1,8 +1,5 @@
 package io.fedcat.workers.fold;
 
-import io.fedcat.workers.turn.Activity;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.FileBounds;
@@ -11,9 +8,12 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.keyed.HeldRows;
+import io.fedcat.workers.turn.Activity;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.fedcat.workers.fold;
 
-import io.fedcat.workers.turn.Activity;
-import io.fedcat.stores.core.StoredMasks;
-import io.fedcat.workers.Sleep;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
@@ -19,11 +16,14 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.core.StoredMasks;
 import io.fedcat.workers.Goal;
+import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.layout.Arranger;
+import io.fedcat.workers.turn.Activity;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;

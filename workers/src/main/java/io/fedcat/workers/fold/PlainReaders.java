@@ -1,11 +1,11 @@
 package io.fedcat.workers.fold;
 
-import io.fedcat.workers.turn.Activity;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.turn.Activity;
 import io.fedcat.workers.turn.TableClient;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.fedcat.workers.inspect;
 
-import org.roaringbitmap.RoaringBitmap;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
@@ -13,6 +12,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.turn.Activity;
 import java.util.List;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** How many dead rows one source still holds. Counts that keep taking long are repeated seldom. */
 final class DeadCount {

@@ -1,6 +1,5 @@
 package io.fedcat.workers.edit;
 
-import java.util.function.Function;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
@@ -8,6 +7,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Stores;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Finds an edit's rows again in the few files that they were read from. The edit then stores where they are, and no reader searches the rest. */

@@ -1,6 +1,5 @@
 package io.fedcat.workers.edit;
 
-import io.fedcat.stores.dead.SettledDeaths;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.Origin;
@@ -17,6 +16,7 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.key.GraveFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.SettledDeaths;
 import io.fedcat.stores.key.Graves;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,24 +1,24 @@
 package io.fedcat.engines.duckdb;
 
-import java.util.HashSet;
-import io.fedcat.stores.FileStore;
-import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.FileBounds;
-import io.fedcat.data.row.Projection;
-import io.fedcat.data.file.DataFile;
 import static java.util.stream.Collectors.toSet;
 
+import io.fedcat.data.file.DataFile;
+import io.fedcat.data.row.Projection;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.Cover;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -172,7 +172,11 @@ final class Follower {
         Snapshot to = bounds.snapshot();
         if (to != null && !to.equals(from)) {
             FileStore.Difference folded = from == null
-                    ? new FileStore.Difference(Set.of(), store.plan(new FileBounds(to, List.of()), none, none, any -> true).limit(MAX_FILES).toList())
+                    ? new FileStore.Difference(
+                            Set.of(),
+                            store.plan(new FileBounds(to, List.of()), none, none, any -> true)
+                                    .limit(MAX_FILES)
+                                    .toList())
                     : store.difference(from, to, none);
             folded.added().forEach(file -> came.put(file.path(), file));
             went.addAll(folded.removed());

@@ -1,8 +1,5 @@
 package io.fedcat.engines.duckdb;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.Iterator;
 import io.fedcat.data.row.BatchMemory;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.engines.splits.Split;
@@ -10,10 +7,13 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.Cover;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 

@@ -1,8 +1,5 @@
 package io.fedcat.engines.duckdb;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import io.fedcat.model.table.Source;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.engines.splits.Split;
@@ -10,6 +7,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
@@ -18,8 +16,10 @@ import io.fedcat.stores.core.cache.TableCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do.
@@ -79,7 +79,8 @@ record TableView(
             CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
             phases.end("cached files");
             List<Stored> stored = listing.stream().map(Threads::await).toList();
-            List<ListedFiles> listed = stored.stream().map(some -> some.listed.get()).toList();
+            List<ListedFiles> listed =
+                    stored.stream().map(some -> some.listed.get()).toList();
             phases.end("manifests");
             return new TableView(
                     stores,

@@ -1,7 +1,5 @@
 package io.fedcat.stores.dead;
 
-import java.util.ArrayList;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
@@ -10,8 +8,10 @@ import io.fedcat.data.row.Origin;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.LaneVector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

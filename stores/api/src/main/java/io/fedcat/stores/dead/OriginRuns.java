@@ -1,14 +1,14 @@
 package io.fedcat.stores.dead;
 
-import java.util.function.ObjIntConsumer;
-import java.util.function.IntConsumer;
-import java.util.Optional;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;

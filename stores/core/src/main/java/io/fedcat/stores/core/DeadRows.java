@@ -1,13 +1,5 @@
 package io.fedcat.stores.core;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import io.fedcat.stores.dead.SettledDeaths;
-import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.Manifest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
@@ -18,18 +10,25 @@ import io.fedcat.data.util.SharedReads;
 import io.fedcat.data.util.SharedThreads;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.OriginRuns;
+import io.fedcat.stores.dead.SettledDeaths;
 import io.fedcat.stores.location.Tenancy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -38,6 +37,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -271,18 +271,14 @@ public final class DeadRows {
         }
         Source home = table.editStore().orElseThrow();
         int last = files.size() - 1;
-        return remembered(
-                new SetKey(Tenancy.of(table, home), files),
-                DeadSet.class,
-                DeadSet::heapBytes,
-                () -> {
-                    if (last == 0) {
-                        return stores.files(table, home).deadFiles().read(files.get(0));
-                    }
-                    // The others are read meanwhile.
-                    expect(table, files.subList(1, last + 1));
-                    return of(table, files.subList(0, last)).plus(of(table, files.subList(last, last + 1)));
-                });
+        return remembered(new SetKey(Tenancy.of(table, home), files), DeadSet.class, DeadSet::heapBytes, () -> {
+            if (last == 0) {
+                return stores.files(table, home).deadFiles().read(files.get(0));
+            }
+            // The others are read meanwhile.
+            expect(table, files.subList(1, last + 1));
+            return of(table, files.subList(0, last)).plus(of(table, files.subList(last, last + 1)));
+        });
     }
 
     /**

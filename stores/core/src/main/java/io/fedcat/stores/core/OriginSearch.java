@@ -1,11 +1,8 @@
 package io.fedcat.stores.core;
 
-import java.util.concurrent.atomic.AtomicReference;
-import io.fedcat.stores.StoreThreads;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.file.DataFile;
-import io.fedcat.data.util.Futures;
-import io.fedcat.data.util.SharedThreads;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SettledDeaths;
@@ -16,8 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,5 @@
 package io.fedcat.stores.core;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.function.Predicate;
-import io.fedcat.model.table.SourceKind;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.data.error.StoreException;
@@ -14,6 +10,7 @@ import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
@@ -25,7 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,21 +1,15 @@
 package io.fedcat.stores.iceberg;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import io.fedcat.stores.StoreThreads;
-import io.fedcat.data.util.Futures;
-import io.fedcat.stores.iceberg.metadata.DecodedManifest.Outline;
-import org.apache.iceberg.ManifestFile;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import io.fedcat.stores.FileStore;
 import io.fedcat.data.file.ColumnRanges;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.iceberg.metadata.DecodedManifest;
+import io.fedcat.stores.iceberg.metadata.DecodedManifest.Outline;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.iceberg.metadata.ManifestCache;
 import io.fedcat.stores.iceberg.metadata.Ranges;
@@ -26,12 +20,15 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +38,8 @@ final class FileListing {
     private static final int MANIFESTS_AT_ONCE = 8;
 
     /** Reading one mostly waits, so the threads of parallel streams would be too few. Each may hold 64 MiB. */
-    private static final StoreThreads READERS = new StoreThreads(
-            "manifests", (int) Math.max(2, Math.min(32, Runtime.getRuntime().maxMemory() >> 26)));
+    private static final StoreThreads READERS = new StoreThreads("manifests", (int)
+            Math.max(2, Math.min(32, Runtime.getRuntime().maxMemory() >> 26)));
 
     /** @param schemas those that the files were written under. They are empty for an attached table. */
     private record SnapshotManifests(List<Listing> listings, List<Schema> schemas) implements ManifestCache.Sized {

@@ -1,7 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.upkeep.IcebergMaskFiles;
-import io.fedcat.stores.dead.MaskFiles;
 import io.fedcat.data.disk.Reserve;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.MissingDataException;
@@ -39,6 +37,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.dead.LiveCopy;
+import io.fedcat.stores.dead.MaskFiles;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.hold.Board;
@@ -67,6 +66,7 @@ import io.fedcat.stores.iceberg.upkeep.FileBoard;
 import io.fedcat.stores.iceberg.upkeep.FoldedNamesakes;
 import io.fedcat.stores.iceberg.upkeep.IcebergBadRecords;
 import io.fedcat.stores.iceberg.upkeep.IcebergDeadFiles;
+import io.fedcat.stores.iceberg.upkeep.IcebergMaskFiles;
 import io.fedcat.stores.iceberg.upkeep.IcebergNamePlates;
 import io.fedcat.stores.iceberg.upkeep.Orphans;
 import io.fedcat.stores.iceberg.upkeep.Remains;
@@ -384,8 +384,9 @@ public final class IcebergStore implements FileStore {
                 && !(LocalCopies.isSound(into, bytes, fields)
                         && attachedFiles.matchesSums(into, file, columns, fields))) {
             requireLength(file);
-            InputFile input =
-                    SignedFileIO.of(columns.attached() == null ? cache.ioFor(file, io) : attachedFiles.ioFor(columns), file).newInputFile(file.path(), file.bytes());
+            InputFile input = SignedFileIO.of(
+                            columns.attached() == null ? cache.ioFor(file, io) : attachedFiles.ioFor(columns), file)
+                    .newInputFile(file.path(), file.bytes());
             LocalCopies.copy(asPlanned(input, access), fields, into);
             return seal.get();
         }

@@ -1,7 +1,7 @@
 package io.fedcat.stores.core.cache;
 
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cached.CacheDirectory;
 import io.fedcat.stores.cached.Chunk;
@@ -118,7 +118,8 @@ final class FoundChunks {
         }
         long lacking = 0;
         for (Source source : table.sources()) {
-            if (source.kind() == SourceKind.ROWS && !source.lanes().start().equals(source.lanes().end())) {
+            if (source.kind() == SourceKind.ROWS
+                    && !source.lanes().start().equals(source.lanes().end())) {
                 return false;
             }
             if (source.kind() == SourceKind.LOG) {

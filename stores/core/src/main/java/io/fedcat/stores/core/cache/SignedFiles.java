@@ -160,7 +160,8 @@ public final class SignedFiles {
         }
     }
 
-    private SourceCover cover(Table table, Source source, List<Chunk> listed, Predicate<CachedFile> isAtHand, boolean copies) {
+    private SourceCover cover(
+            Table table, Source source, List<Chunk> listed, Predicate<CachedFile> isAtHand, boolean copies) {
         if (listed.isEmpty()) {
             return SourceCover.none(source);
         }
@@ -192,7 +193,12 @@ public final class SignedFiles {
     }
 
     private SourceCover vouchedAmong(
-            Table table, Source source, VouchedRows rows, List<Chunk> listed, Predicate<CachedFile> isAtHand, boolean copies) {
+            Table table,
+            Source source,
+            VouchedRows rows,
+            List<Chunk> listed,
+            Predicate<CachedFile> isAtHand,
+            boolean copies) {
         List<Chunk> hopeful = listed.stream().filter(this::mayBeSigned).toList();
         SourceCover best = FilesAtHand.prefer(
                 cache.choose(table, source, hopeful),
@@ -203,7 +209,9 @@ public final class SignedFiles {
         List<Chunk> named = Stream.concat(
                         best.uses().stream().map(SourceCover.Use::chunk), best.patches().all().stream())
                 .toList();
-        long unknown = named.stream().filter(chunk -> remembered(chunk.file()).isEmpty()).count();
+        long unknown = named.stream()
+                .filter(chunk -> remembered(chunk.file()).isEmpty())
+                .count();
         readRegisterFor(table, unknown);
         boolean areToBeRead = copies && unknown <= READERS_AT_ONCE;
         return cache.choose(
@@ -211,7 +219,8 @@ public final class SignedFiles {
                 source,
                 atOnce(
                         named,
-                        file -> open(table, file, areToBeRead).flatMap(opened -> rows.chunkOf(opened.signed(), opened.outdated()))));
+                        file -> open(table, file, areToBeRead)
+                                .flatMap(opened -> rows.chunkOf(opened.signed(), opened.outdated()))));
     }
 
     private void readRegisterFor(Table table, long unknown) {

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg.cache;
 
-import org.apache.iceberg.io.FileIO;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.BatchReader;
@@ -59,6 +58,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Conversions;
 

@@ -1,8 +1,8 @@
 package io.fedcat.stores.iceberg.io;
 
-import java.util.Map;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.IOUtil;

@@ -1,14 +1,14 @@
 package io.fedcat.stores.iceberg.metadata;
 
-import java.io.InputStream;
-import io.fedcat.stores.parquet.bounded.HeapBudget;
-import io.fedcat.stores.iceberg.io.BytesAtHand;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
+import io.fedcat.stores.iceberg.io.BytesAtHand;
 import io.fedcat.stores.parquet.bounded.BoundedAvroIO;
+import io.fedcat.stores.parquet.bounded.HeapBudget;
 import io.fedcat.stores.parquet.bounded.HeapRoom;
 import io.fedcat.stores.parquet.bounded.TooLargeException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -69,7 +69,8 @@ public final class RetainedNames {
                         path -> read(Objects.requireNonNull(listings.get(path)).get())),
                 hashes(retained.stream()
                         .flatMap(store -> store.deadFiles().stream())
-                        .flatMap(path -> Stream.of(path, path + IcebergDeadFiles.TWIN, path + IcebergMaskFiles.ENDING))));
+                        .flatMap(path ->
+                                Stream.of(path, path + IcebergDeadFiles.TWIN, path + IcebergMaskFiles.ENDING))));
     }
 
     /** Names are unique, so it does not matter how a path is spelled. */
