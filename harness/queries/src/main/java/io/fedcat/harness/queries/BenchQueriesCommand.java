@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries;
 
+import io.fedcat.harness.queries.analysts.AnalystsBenchmark;
 import io.fedcat.harness.queries.company.CompanyBenchmark;
 import io.fedcat.harness.queries.live.FreshnessBenchmark;
 import io.fedcat.harness.queries.live.LoadTableBenchmark;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             TidewaterBenchmark.class,
             CompanyBenchmark.class,
+            AnalystsBenchmark.class,
             UpsertsBenchmark.class,
             LogToFilesBenchmark.class,
             ScansBenchmark.class,
