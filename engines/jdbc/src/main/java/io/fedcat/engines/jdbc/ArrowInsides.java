@@ -1,12 +1,16 @@
 package io.fedcat.engines.jdbc;
 
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+import org.apache.arrow.driver.jdbc.ArrowFlightConnection;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcVectorSchemaRootResultSet;
 import org.apache.arrow.driver.jdbc.ArrowFlightPreparedStatement;
 import org.apache.arrow.driver.jdbc.client.ArrowFlightSqlClientHandler;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.flight.CallOption;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.types.pojo.Field;
 
@@ -26,6 +30,15 @@ final class ArrowInsides {
         ((ArrowFlightSqlClientHandler.PreparedStatement)
                         read(ArrowFlightPreparedStatement.class, "preparedStatement", arrow))
                 .setParameters(null);
+    }
+
+    static ArrowFlightSqlClientHandler serverOf(Connection arrow) throws SQLException {
+        return (ArrowFlightSqlClientHandler) read(ArrowFlightConnection.class, "clientHandler", arrow);
+    }
+
+    @SuppressWarnings("unchecked") // It is the field's type.
+    static void addToEachCall(Connection arrow, CallOption option) throws SQLException {
+        ((Set<CallOption>) read(ArrowFlightSqlClientHandler.class, "options", serverOf(arrow))).add(option);
     }
 
     private static Object read(Class<?> type, String name, Object owner) throws SQLException {

@@ -6,8 +6,11 @@ import java.sql.DriverManager;
 import java.sql.DriverPropertyInfo;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcDriver;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ public final class FedcatDriver implements Driver {
     static final int MINOR_VERSION = 1;
 
     private static final String PREFIX = "jdbc:fedcat://";
+
+    private static final Pattern NAMESPACE = Pattern.compile("(?<=[?&;])" + Namespace.HEADER + "=([^&;]*)[&;]?");
 
     static {
         try {
@@ -42,9 +47,17 @@ public final class FedcatDriver implements Driver {
         all.put("fedcat-driver", "1");
         // A Session refuses transactions.
         all.put("fedcat-autocommit", "always");
-        String arrowUrl = "jdbc:arrow-flight-sql://" + url.substring(PREFIX.length());
+        // Arrow's driver would send it for good.
+        Namespace namespace = new Namespace();
+        Matcher inUrl = NAMESPACE.matcher(url);
+        Object inProperties = all.remove(Namespace.HEADER);
+        namespace.set(inUrl.find() ? inUrl.group(1) : Objects.toString(inProperties, ""));
+        String arrowUrl = "jdbc:arrow-flight-sql://"
+                + inUrl.replaceAll("").replaceFirst("[?&;]$", "").substring(PREFIX.length());
         try {
-            return new Session(new ArrowFlightJdbcDriver().connect(arrowUrl, all), url).facade;
+            Connection arrow = new Stopper()
+                    .within(Session.USUAL_SECONDS, () -> new ArrowFlightJdbcDriver().connect(arrowUrl, all));
+            return new Session(arrow, url, namespace).facade;
         } catch (SQLException | RuntimeException e) {
             throw Facade.explained(e);
         }

@@ -50,7 +50,11 @@ abstract class Runs {
 
     final ResultSet query(Prepared prepared, List<String> values) throws SQLException {
         running = prepared;
-        result = new Rows(this, stoppably(() -> prepared.query(values, timeoutSeconds)), maxRows, prepared.cancelled);
+        result = new Rows(
+                this,
+                stoppably(() -> prepared.query(values, session.limitOf(timeoutSeconds))),
+                maxRows,
+                prepared.cancelled);
         return result.facade;
     }
 
@@ -60,7 +64,7 @@ abstract class Runs {
     }
 
     final <T> T stoppably(Stopper.Calls<T> calls) throws SQLException {
-        return stopper.within(timeoutSeconds, calls);
+        return stopper.within(session.limitOf(timeoutSeconds), calls);
     }
 
     final boolean run(Prepared prepared, List<String> values) throws SQLException {

@@ -11,19 +11,27 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection}. It has no transactions, and says so. */
 final class Session {
     private static final Facade<Connection> FACADE = new Facade<>(Connection.class, Session.class);
 
+    /** For a call that runs no query. It may wait for a slot, and for a runner to start. */
+    static final int USUAL_SECONDS = 120;
+
     final Connection facade;
     final Connection arrow;
     final Set<Runs> open = ConcurrentHashMap.newKeySet();
-    private final Set<ResultSet> listings = ConcurrentHashMap.newKeySet();
-    private final String url;
 
-    Session(Connection arrow, String url) {
+    private final String url;
+    private final Namespace namespace;
+    private volatile int networkTimeoutMs;
+
+    Session(Connection arrow, String url, Namespace namespace) throws SQLException {
+        ArrowInsides.addToEachCall(arrow, namespace);
+        this.namespace = namespace;
         this.arrow = arrow;
         this.url = url;
         this.facade = FACADE.over(this, this::answer);
@@ -45,7 +53,8 @@ final class Session {
 
     public PreparedStatement prepareStatement(String sql) throws SQLException {
         requireOpen();
-        return opened(new PreparedRuns(this, new Prepared(arrow, sql))).facade();
+        return opened(new PreparedRuns(this, briefly(() -> new Prepared(arrow, sql))))
+                .facade();
     }
 
     public PreparedStatement prepareStatement(String sql, int generatedKeys) throws SQLException {
@@ -82,7 +91,8 @@ final class Session {
         }
         try {
             return new Stopper().within(seconds, () -> {
-                prepareStatement("SELECT 1").close();
+                requireOpen();
+                new Prepared(arrow, "SELECT 1").close();
                 return true;
             });
         } catch (SQLException | RuntimeException noAnswer) {
@@ -99,21 +109,48 @@ final class Session {
             for (Runs statement : List.copyOf(open)) {
                 statement.close();
             }
-            for (ResultSet listing : listings) {
-                listing.close();
-            }
-            listings.clear();
         }
     }
 
-    /** Arrow's driver fails to close a connection that has an open listing. */
-    void closeLater(ResultSet listing) throws SQLException {
-        for (ResultSet earlier : List.copyOf(listings)) {
-            if (earlier.isClosed()) {
-                listings.remove(earlier);
-            }
+    public @Nullable String getSchema() {
+        return namespace.get();
+    }
+
+    public void setSchema(@Nullable String name) throws SQLException {
+        requireOpen();
+        namespace.set(name);
+    }
+
+    public int getTransactionIsolation() {
+        return Connection.TRANSACTION_NONE;
+    }
+
+    public void setTransactionIsolation(int level) throws SQLException {
+        if (level != Connection.TRANSACTION_NONE) {
+            throw noTransactions();
         }
-        listings.add(listing);
+    }
+
+    public int getNetworkTimeout() {
+        return networkTimeoutMs;
+    }
+
+    public void setNetworkTimeout(Executor unused, int ms) throws SQLException {
+        if (ms < 0) {
+            throw new SQLException("expected 0 or more; found " + ms);
+        }
+        networkTimeoutMs = ms;
+    }
+
+    /** The shorter of this limit and the connection's, in seconds. With 0 there is none. */
+    int limitOf(int seconds) {
+        int own = (int) ((networkTimeoutMs + 999L) / 1000);
+        return own == 0 || seconds == 0 ? Math.max(own, seconds) : Math.min(own, seconds);
+    }
+
+    /** Makes calls that run no query. */
+    <T> T briefly(Stopper.Calls<T> calls) throws SQLException {
+        return new Stopper().within(networkTimeoutMs == 0 ? USUAL_SECONDS : limitOf(0), calls);
     }
 
     private @Nullable Object answer(Method method, @Nullable Object[] arguments)
