@@ -528,6 +528,8 @@ paths:
       operationId: getClock
       tags: [pins]
       summary: The newest version, the catalog clock, the horizon and the caller's principal.
+      parameters:
+        - {name: scopes, in: query, description: Also say what the caller may read., schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Clock"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1782,6 +1784,7 @@ components:
         plain_keys_through: {$ref: "#/components/schemas/Version", description: "The last version at level 11, if the catalog went from there to level 15 or above. A log's field that was named by then is a plain path, whatever it looks like."}
         inherited_through: {$ref: "#/components/schemas/Number", description: "A table with an id up to this one is inherited: it is older than format level 18. Below that level every table is."}
         principal: {type: string, description: "Who the catalog takes the caller for. Only `/v1/clock` says it."}
+        readable: {type: array, items: {type: string}, description: "If asked for, the scopes that the caller may read. It is left out for one with grants on over 1,000."}
     Retention:
       type: object
       required: [version, horizon, last_token, live_tokens, stores]

@@ -106,7 +106,7 @@ workers:
 
 sqlServer:
   count: 1
-  # The limit on memory must hold --max-queries times (--query-memory + 768 MiB), a spare runner of 300 MiB, and twice the heap.
+  # The limit on memory must hold --max-queries times (--query-memory + 768 MiB), 512 MiB for spare runners, and twice the heap.
   arguments: [--max-queries=4, --query-threads=4, --query-memory=1024]
   # It hides the server's secrets from the processes that run queries. It is off because the runtimes' default seccomp
   # profiles, which the restricted Pod Security Standard demands, forbid namespaces. Turn it on where yours allows them.

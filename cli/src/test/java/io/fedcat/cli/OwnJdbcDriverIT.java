@@ -10,13 +10,16 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.Signals;
 import io.fedcat.local.net.Port;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.Date;
 import java.sql.DriverManager;
 import java.sql.ParameterMetaData;
@@ -647,6 +650,116 @@ class OwnJdbcDriverIT {
         }
         assertThat(found).isEqualTo(Collections.nCopies(3, jdbc));
         assertThat(jdbc.getMetaData().getSchemas().getStatement()).isNull();
+    }
+
+    @Test
+    void everyCallOfTheMetadataAnswers() throws ReflectiveOperationException, SQLException {
+        DatabaseMetaData facts = jdbc.getMetaData();
+        for (Method method : DatabaseMetaData.class.getMethods()) {
+            if (method.getDeclaringClass() == DatabaseMetaData.class) {
+                Object[] arguments = Stream.of(method.getParameterTypes())
+                        .map(type -> type == int.class
+                                ? 0
+                                : type == boolean.class ? false : type == String.class ? "n" : null)
+                        .toArray();
+                assertThat(method.invoke(facts, arguments)).as(method.getName()).isNotNull();
+            }
+        }
+        assertThat(List.of(
+                        facts.storesUpperCaseIdentifiers(), facts.supportsTransactions(), facts.nullsAreSortedHigh()))
+                .containsOnly(false);
+        assertThat(
+                        first(
+                                "SELECT list(x ORDER BY x)::varchar || list(x ORDER BY x DESC)::varchar FROM unnest([1, NULL]) t(x)"))
+                .isEqualTo("[1, NULL][1, NULL]");
+        assertThatThrownBy(() -> jdbc.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE))
+                .hasMessageContaining("no transactions");
+    }
+
+    @Test
+    void columnsAndTypesAreListedAsResultsDescribeThem() throws IOException, SQLException {
+        String table = create(COLUMNS.stream()
+                .map(column -> "{name: %s, type: '%s'}, ".formatted(column.name(), column.type()))
+                .collect(joining("", "", "{name: c_list, type: list<int>}")));
+        DatabaseMetaData facts = jdbc.getMetaData();
+        try (Statement statement = jdbc.createStatement()) {
+            ResultSetMetaData described =
+                    statement.executeQuery("FROM " + table).getMetaData();
+            ResultSet listed = facts.getColumns(null, "n", table.substring(2), "%");
+            for (int column = 1; column <= described.getColumnCount(); column++) {
+                assertThat(listed.next()).isTrue();
+                assertThat(List.of(
+                                listed.getString("COLUMN_NAME"),
+                                listed.getInt("DATA_TYPE"),
+                                listed.getString(6),
+                                listed.getInt("ORDINAL_POSITION")))
+                        .isEqualTo(List.of(
+                                described.getColumnName(column),
+                                described.getColumnType(column),
+                                described.getColumnTypeName(column),
+                                column));
+            }
+            assertThat(listed.next()).isFalse();
+            assertThat(count(facts.getColumns(null, "n", table.substring(2), "c\\_time%")))
+                    .isEqualTo(3);
+            for (ResultSet types = facts.getTypeInfo(); types.next(); ) {
+                assertThat(statement
+                                .executeQuery("SELECT NULL::" + types.getString("TYPE_NAME"))
+                                .getMetaData()
+                                .getColumnType(1))
+                        .as(types.getString("TYPE_NAME"))
+                        .isEqualTo(types.getInt("DATA_TYPE"));
+            }
+        }
+    }
+
+    @Test
+    void aPlainNameMeansATableOfTheConnectionsNamespaceUnlessAWithClauseHidesIt() throws IOException, SQLException {
+        String name = create("{name: note, type: string}").substring(2);
+        sql("INSERT INTO n.%s VALUES (7, 'é')".formatted(name));
+        String token = Files.readString(server.credentialFile()).strip();
+        try (Connection own = server.jdbc(Map.of("token", token, "fedcat-namespace", "n"));
+                Statement statement = own.createStatement()) {
+            assertThat(own.getSchema()).isEqualTo("n");
+            for (String query : List.of(
+                    "SELECT id FROM $",
+                    "SELECT $.id FROM \"$\" WHERE note = 'é' AND 'FROM $' LIKE '%t%'",
+                    "SELECT a.id FROM (SELECT 'é'), $ a JOIN n.$ b USING (id), /* $ */ $ c",
+                    "WITH $ AS (SELECT id + 1 AS id FROM $) SELECT id - 1 FROM $",
+                    "SELECT (WITH $ AS (SELECT 1 AS id) SELECT id FROM $) * id FROM $",
+                    "SELECT id FROM (TABLE $)",
+                    "SELECT count(*) + 5 FROM (DESCRIBE $)",
+                    "SELECT count(*) + 5 FROM (SUMMARIZE $)")) {
+                ResultSet rows = statement.executeQuery(query.replace("$", name));
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt(1)).as(query).isEqualTo(7);
+            }
+            PreparedStatement earlier = own.prepareStatement("SELECT id FROM %s WHERE id = ?".formatted(name));
+            own.setSchema("other");
+            earlier.setLong(1, 7);
+            assertThat(count(earlier.executeQuery())).isEqualTo(1);
+            assertThatThrownBy(() -> statement.executeQuery("FROM " + name)).hasMessageContaining("other." + name);
+            assertThatThrownBy(() -> statement.executeQuery("FROM '/etc/hostname'"))
+                    .isInstanceOf(SQLException.class);
+            own.setSchema(null);
+            assertThatThrownBy(() -> statement.executeQuery("FROM " + name)).hasMessageContaining("namespace.name");
+        }
+    }
+
+    @Test
+    void aNetworkTimeoutEndsTheWaitForAFrozenServer() throws IOException, SQLException, InterruptedException {
+        try (Connection own = server.jdbcForStatements()) {
+            own.setNetworkTimeout(Runnable::run, 1000);
+            Signals.freeze(server.handle().pid());
+            try {
+                assertThatThrownBy(() -> own.prepareStatement("SELECT 1")).isInstanceOf(SQLTimeoutException.class);
+                assertThatThrownBy(() -> own.getMetaData().getSchemas()).isInstanceOf(SQLTimeoutException.class);
+                assertThatThrownBy(() -> own.createStatement().executeQuery("SELECT 1"))
+                        .isInstanceOf(SQLTimeoutException.class);
+            } finally {
+                Signals.thaw(server.handle().pid());
+            }
+        }
     }
 
     private static int count(ResultSet rows) throws SQLException {

@@ -3,6 +3,7 @@ package io.fedcat.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -172,7 +173,10 @@ class RunnersLongIT {
 
             long began = System.nanoTime();
             for (int key = 0; key < 8; key++) {
-                query(server, newKeyOf("bo"), "SELECT 1");
+                // Only a statement needs a runner of its credential's own.
+                Path own = newKeyOf("bo");
+                assertThatThrownBy(() -> query(server, own, "DELETE FROM port.none"))
+                        .hasMessageContaining("port.none");
             }
 
             assertThat(anothers.isAlive()).isTrue();

@@ -65,6 +65,10 @@ final class SqlServerProcess implements AutoCloseable {
         return process.handle();
     }
 
+    String output() throws IOException {
+        return process.output();
+    }
+
     String url() {
         return "grpc+tls://" + Port.HOST + ":" + port.number();
     }

@@ -180,6 +180,11 @@ public final class FedcatClient implements AutoCloseable {
         return caller.get(new Query("/v1/clock"), ClockReading.class).thenApply(ClockReading::principal);
     }
 
+    /** The same, with the scopes that it may read. */
+    public CompletableFuture<ClockReading> standing() {
+        return caller.get(new Query("/v1/clock").with("scopes", true), ClockReading.class);
+    }
+
     /** One page of tables, of one namespace or of all, starting after a given name or at the first. */
     public CompletableFuture<TableList> tables(@Nullable String namespace, @Nullable TableName after, int limit) {
         return caller.get(

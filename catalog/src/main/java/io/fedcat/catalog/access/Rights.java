@@ -49,6 +49,22 @@ public final class Rights {
                 : unlimited || holds(privilege, scope.text()) || holds(privilege, Scope.ALL.text());
     }
 
+    /** The scopes that it may read, or none if it has grants on more than so many. */
+    public List<Scope> readable(int most) {
+        if (has(Privilege.READ, Scope.ALL)) {
+            return List.of(Scope.ALL);
+        }
+        if (held.stream().mapToInt(each -> each.byScope().size()).sum() > most) {
+            return List.of();
+        }
+        return held.stream()
+                .flatMap(each -> each.byScope().keySet().stream())
+                .distinct()
+                .filter(scope -> holds(Privilege.READ, scope))
+                .map(Scope::new)
+                .toList();
+    }
+
     /** Whether it holds a claim or pin that was taken by this principal. One from before security is anybody's. */
     public boolean owns(@Nullable String principal) {
         return principal == null || identity.isAnyone() || principal.equals(identity.principal());

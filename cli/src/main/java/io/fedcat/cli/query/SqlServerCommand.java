@@ -9,6 +9,7 @@ import io.fedcat.engines.flight.server.Listener;
 import io.fedcat.engines.flight.server.QueryLimits;
 import io.fedcat.engines.flight.server.SqlServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,13 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
             paramLabel = "HOST:PORT",
             description = "Port 0 is any free port. Default: 127.0.0.1:32010.")
     String address = "127.0.0.1:32010";
+
+    @Option(
+            names = "--metrics",
+            paramLabel = "HOST:PORT",
+            description = "Serve /metrics for Prometheus there, in plain HTTP. They name no table or principal.")
+    @Nullable
+    String metricsAddress;
 
     @Option(names = "--certificate", paramLabel = "FILE", description = "Serve TLS, with this certificate in PEM.")
     @Nullable
@@ -74,8 +82,20 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
     @Mixin
     LocationsOption locations = new LocationsOption();
 
-    @Option(names = "--max-queries", paramLabel = "N", description = "How many run at once. Others wait. Default: 8.")
+    @Option(
+            names = "--max-queries",
+            paramLabel = "N",
+            description =
+                    "How many statements, and queries of over a second or with large results, run at once. Others wait. Default: 8.")
     int maxQueries = 8;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "MIB",
+            description = "For all the processes that run queries. Beyond it the idle ones end, and then the largest."
+                    + " Default: what --max-queries may take, but at most three quarters of the machine's.")
+    @Nullable
+    Long totalMib;
 
     @Option(
             names = "--query-threads",
@@ -108,6 +128,7 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        InetSocketAddress metrics = metricsAddress == null ? null : parse("--metrics", metricsAddress);
         SqlServer server = new SqlServer(
                 clientOptions(),
                 locations.storeSettings(clientOptions()).locations(),
@@ -115,6 +136,9 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
                 limits(),
                 confinement());
         Runtime.getRuntime().addShutdownHook(new Thread(server::close, "sql-server-stop"));
+        if (metrics != null) {
+            server.serveMetrics(new InetSocketAddress(metrics.getHostString(), metrics.getPort()));
+        }
         print(Map.of("url", server.url()), "Serving Arrow Flight SQL at " + server.url());
         out().flush();
         new CountDownLatch(1).await();
@@ -126,16 +150,21 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
                 Stream.concat(hidden.stream(), credentialFiles().stream()).toList(), unconfined);
     }
 
-    private Listener listener() {
-        Matcher parts = ADDRESS.matcher(address);
-        if (!parts.matches()) {
-            throw ExitCode.USAGE.failure("expected --listen HOST:PORT; found " + address);
+    private static InetSocketAddress parse(String option, String text) {
+        Matcher parts = ADDRESS.matcher(text);
+        if (!parts.matches() || Integer.parseInt(parts.group(2)) > 65_535) {
+            throw ExitCode.USAGE.failure("expected %s HOST:PORT; found %s".formatted(option, text));
         }
+        return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
+    }
+
+    private Listener listener() {
+        InetSocketAddress at = parse("--listen", address);
         if ((certificate == null) != (privateKey == null)) {
             throw ExitCode.USAGE.failure("expected --certificate and --private-key together; found only one of them");
         }
         Listener.Tls tls = certificate == null || privateKey == null ? null : new Listener.Tls(certificate, privateKey);
-        return new Listener(parts.group(1), Integer.parseInt(parts.group(2)), tls, unsecured);
+        return new Listener(at.getHostString(), at.getPort(), tls, unsecured);
     }
 
     private QueryLimits limits() {
@@ -146,7 +175,16 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
                 || queryTimeout.isZero()) {
             throw ExitCode.USAGE.failure("expected --max-queries and each --query option to be at least 1");
         }
-        return new QueryLimits(maxQueries, perQuery(), spillMib, queryTimeout);
+        SqlOptions perQuery = perQuery();
+        if (totalMib == null) {
+            return new QueryLimits(maxQueries, perQuery, spillMib, queryTimeout);
+        }
+        if (totalMib < QueryLimits.leastMemoryMib(perQuery)) {
+            throw ExitCode.USAGE.failure(
+                    "expected a --memory of at least %s, for one query of %s MiB; found %s. Raise it, or lower --query-memory"
+                            .formatted(QueryLimits.leastMemoryMib(perQuery), perQuery.memoryMib(), totalMib));
+        }
+        return new QueryLimits(maxQueries, perQuery, totalMib, spillMib, queryTimeout);
     }
 
     private SqlOptions perQuery() {

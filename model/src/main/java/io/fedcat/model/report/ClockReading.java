@@ -1,12 +1,15 @@
 package io.fedcat.model.report;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Omittable;
+import java.util.List;
 
 /**
  * The {@link Clock} as one caller has read it.
  *
  * @param principal who the catalog takes that caller for, so that a server which acts for callers can share itself out among them
+ * @param readable the scopes that it may read, if it asked, and has at most {@value #MOST_SCOPES}. Empty says nothing.
  */
 public record ClockReading(
         long version,
@@ -16,8 +19,19 @@ public record ClockReading(
         @Omittable FormatLevel level,
         @Omittable long plainKeysThrough,
         @Omittable long inheritedThrough,
-        String principal) {
+        String principal,
+        @Omittable List<Scope> readable) {
+    public static final int MOST_SCOPES = 1000;
+
+    public ClockReading {
+        readable = List.copyOf(readable);
+    }
+
     public static ClockReading of(Clock clock, String principal) {
+        return of(clock, principal, List.of());
+    }
+
+    public static ClockReading of(Clock clock, String principal, List<Scope> readable) {
         return new ClockReading(
                 clock.version(),
                 clock.clockMs(),
@@ -26,6 +40,7 @@ public record ClockReading(
                 clock.level(),
                 clock.plainKeysThrough(),
                 clock.inheritedThrough(),
-                principal);
+                principal,
+                readable);
     }
 }

@@ -236,7 +236,13 @@ final class ReadEndpoints {
     }
 
     void clock(HttpExchange exchange) {
-        whenFresh(exchange, catalog -> exchange.json(ClockReading.of(catalog.clock(), exchange.principal())));
+        boolean withScopes = "true".equals(exchange.parameters().get("scopes"));
+        whenFresh(
+                exchange,
+                catalog -> exchange.json(ClockReading.of(
+                        catalog.clock(),
+                        exchange.principal(),
+                        withScopes ? exchange.rights().readable(ClockReading.MOST_SCOPES) : List.of())));
     }
 
     void ready(HttpExchange exchange) {

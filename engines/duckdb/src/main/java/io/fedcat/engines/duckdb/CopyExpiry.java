@@ -1,7 +1,5 @@
 package io.fedcat.engines.duckdb;
 
-import io.fedcat.client.Blocking;
-import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.engines.splits.Split;
@@ -20,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -48,10 +47,12 @@ public final class CopyExpiry {
         this.stores = stores;
     }
 
-    /** Both must show the credential under which this process reads. */
-    public void startOnce(FedcatClient catalog, CutSource newest) {
+    /** @param newest gives the cuts of all the tables that this process reads */
+    public void startOnce(Supplier<Duration> retention, CutSource newest) {
         if (!started.getAndSet(true)) {
-            Threads.named("expire-copies").newThread(() -> run(catalog, newest)).start();
+            Threads.named("expire-copies")
+                    .newThread(() -> run(retention, newest))
+                    .start();
         }
     }
 
@@ -60,14 +61,9 @@ public final class CopyExpiry {
         tables.computeIfAbsent(table.id(), id -> new Watched(table.name()));
     }
 
-    private void run(FedcatClient catalog, CutSource newest) {
-        Duration retention = Duration.ofMinutes(1);
+    private void run(Supplier<Duration> ofCatalog, CutSource newest) {
         while (true) {
-            try {
-                retention = Duration.ofMillis(Blocking.await(catalog.clock()).retentionMs());
-            } catch (RuntimeException e) {
-                LOG.log(System.Logger.Level.DEBUG, "Could not read the retention", e);
-            }
+            Duration retention = ofCatalog.get();
             Duration patience = retention.dividedBy(2);
             LocalCopyCache.ifInUse()
                     .ifPresent(copies -> tables.forEach((id, table) -> look(copies, id, table, newest, patience)));

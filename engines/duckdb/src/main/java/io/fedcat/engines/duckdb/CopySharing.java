@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** Lets the processes of one server fetch each remote file once, and keep one copy of it, for each credential that reads it. */
+/** Lets the processes of one server fetch each remote file once, and keep one copy of it. Each links only to those of the tables that it is given. */
 public final class CopySharing {
     private static final System.Logger LOG = System.getLogger(CopySharing.class.getName());
     private static final Duration TIDY_EVERY = Duration.ofSeconds(1);
@@ -54,11 +54,11 @@ public final class CopySharing {
     }
 
     /** Call it once, before the process's first query of a table. */
-    public void readAs(String credential) {
+    public void join() {
         LocalCopyCache copies = LocalCopyCache.ofThisProcess();
         if (room.hasLinks()) {
             copies.limitTo(room.bytes());
-            copies.share(shared, credential);
+            copies.share(shared, "");
         } else {
             copies.limitTo(room.bytes() / room.processes());
         }

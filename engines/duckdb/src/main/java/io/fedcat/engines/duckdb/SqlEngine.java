@@ -178,6 +178,13 @@ public final class SqlEngine {
         }
     }
 
+    /** The text of a query in which this namespace stands before each table that had none. It checks nothing but the syntax. */
+    public String inNamespace(String sql, String namespace) {
+        try (Database database = new Database(Instances.any(options))) {
+            return PlainNames.qualify(ParsedQuery.parse(database, sql), namespace);
+        }
+    }
+
     /** The catalog's tables that a query names. */
     public List<TableName> tablesOf(String sql) {
         return parseWithSchemas(sql).tables();

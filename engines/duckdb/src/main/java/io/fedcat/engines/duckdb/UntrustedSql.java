@@ -1,7 +1,8 @@
 package io.fedcat.engines.duckdb;
 
+import static io.fedcat.engines.duckdb.PlainNames.lowerCase;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -43,7 +44,7 @@ final class UntrustedSql {
 
     /** @throws QueryException if the query could reach anything but the catalog's tables */
     static void check(JsonNode tree) {
-        check(tree, Set.of());
+        PlainNames.walk(tree, Set.of(), UntrustedSql::check);
     }
 
     /** Whether the query could run in the sandbox, and so changes nothing in its DuckDB. */
@@ -56,40 +57,18 @@ final class UntrustedSql {
         }
     }
 
-    /** @param outer the common table expressions that are in scope, in lower case */
-    private static void check(JsonNode node, Set<String> outer) {
+    /** @param visible the common table expressions that are in scope. Any other plain name would be taken for a file, or for a view of DuckDB's own. */
+    private static void check(JsonNode node, Set<String> visible) {
         String type = node.path("type").asText();
         if (type.endsWith("_NODE")) {
-            checkQuery(node, type, outer);
-            return;
-        }
-        if (node.has("function_name")) {
+            if (!QUERY_NODES.contains(type)) {
+                throw new QueryException("expected only SELECTs; found another statement inside the query");
+            }
+        } else if (node.has("function_name")) {
             checkCall(node, lowerCase(node.path("function_name")));
         } else if (node.has("query_location") && !node.has("class")) {
-            checkTableReference(node, type, outer);
+            checkTableReference(node, type, visible);
         }
-        node.forEach(child -> check(child, outer));
-    }
-
-    /** An unqualified name that no WITH clause defines at that place would be taken for a file, or for a view of DuckDB's own. */
-    private static void checkQuery(JsonNode query, String type, Set<String> outer) {
-        if (!QUERY_NODES.contains(type)) {
-            throw new QueryException("expected only SELECTs; found another statement inside the query");
-        }
-        Set<String> visible = new HashSet<>(outer);
-        for (JsonNode definition : query.path("cte_map").path("map")) {
-            check(definition.path("value"), visible);
-            visible.add(lowerCase(definition.path("key")));
-        }
-        Set<String> withItself = new HashSet<>(visible);
-        if (type.equals("RECURSIVE_CTE_NODE")) {
-            withItself.add(lowerCase(query.path("cte_name")));
-        }
-        query.forEachEntry((field, child) -> {
-            if (!field.equals("cte_map")) {
-                check(child, field.equals("right") ? withItself : visible);
-            }
-        });
     }
 
     private static void checkTableReference(JsonNode reference, String type, Set<String> visible) {
@@ -148,14 +127,5 @@ final class UntrustedSql {
         if (REFUSED_FUNCTIONS.contains(name) || name.startsWith("__internal")) {
             throw new QueryException("the function %s is not allowed on a server".formatted(name));
         }
-    }
-
-    /** As DuckDB folds names: only the letters of ASCII. Java would also fold the Kelvin sign into a k. */
-    private static String lowerCase(JsonNode name) {
-        return name.asText()
-                .chars()
-                .map(letter -> letter < 128 ? Character.toLowerCase(letter) : letter)
-                .collect(StringBuilder::new, (text, letter) -> text.append((char) letter), StringBuilder::append)
-                .toString();
     }
 }

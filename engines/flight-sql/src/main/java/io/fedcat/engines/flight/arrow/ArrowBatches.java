@@ -82,11 +82,6 @@ public final class ArrowBatches {
         return count > 0;
     }
 
-    /** Whether the present batch is known to be the last. */
-    public boolean hasEnded() {
-        return ended;
-    }
-
     private void set(FieldVector vector, int index, @Nullable Object value) {
         bytes += Long.BYTES;
         if (value == null) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a runner needs to reach the stores of one table. It asks for that on a link of its own.
@@ -16,8 +17,11 @@ public record Access(
         Map<String, Map<String, String>> settings, Map<String, String> properties, Map<String, String> variables) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** @param version of a cut in which the table has sources at these locations */
-    public record Wish(String credential, String table, long version, List<String> locations) {
+    /**
+     * @param credential null if the table came in a cut of the server's
+     * @param version of a cut in which the table has sources at these locations
+     */
+    public record Wish(@Nullable String credential, String table, long version, List<String> locations) {
         public static Wish readFrom(Link link) throws IOException {
             int length = link.readLength();
             if (length < 0 || length > Request.MAX_BYTES) {
@@ -26,14 +30,10 @@ public record Access(
             return JSON.readValue(link.readMessage(length), Wish.class);
         }
 
-        /** @throws io.grpc.StatusRuntimeException if the server refuses */
+        /** It throws the server's refusal. */
         public Access askOn(Link link) throws IOException {
             link.write(JSON.writeValueAsBytes(this));
-            int length = link.readLength();
-            if (length == Link.NO_MORE) {
-                throw link.readEnding().status().asRuntimeException();
-            }
-            return JSON.readValue(link.readMessage(length), Access.class);
+            return JSON.readValue(link.readAnswer(), Access.class);
         }
 
         @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.Statuses;
+import io.fedcat.model.error.ErrorCode;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import org.apache.arrow.flight.grpc.StatusUtils;
@@ -41,6 +42,13 @@ public record Ending(Status.Code code, String description, String errorCode) {
 
     public boolean isOk() {
         return code == Status.Code.OK;
+    }
+
+    /** What {@link #of(Throwable)} turns into this again. */
+    public RuntimeException asException() {
+        return errorCode.isEmpty()
+                ? StatusUtils.fromGrpcStatus(status()).toRuntimeException()
+                : ErrorCode.valueOf(errorCode).exception("%s", description);
     }
 
     public Status status() {

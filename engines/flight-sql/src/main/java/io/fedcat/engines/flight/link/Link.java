@@ -30,8 +30,11 @@ public final class Link {
     /** What {@link #readLength} gives if the call waits for {@link Signal#ALONE}, since what it does next could not be repeated. */
     public static final int ASKS_TO_BE_ALONE = -2;
 
-    /** What {@link #readLength} gives if the version of the query's cut follows. */
-    public static final int VERSION = -3;
+    /** What {@link #readLength} gives if a {@link CutWish} follows, and the call waits for {@link Signal#CUT}. */
+    public static final int ASKS_FOR_A_CUT = -3;
+
+    /** What {@link #readLength} gives if the call has turned out to be a statement, in a runner that only reads. */
+    public static final int ASKS_FOR_THE_CREDENTIAL = -4;
 
     /** What the server sends. One that comes after its call's ending means nothing. */
     public enum Signal {
@@ -39,7 +42,9 @@ public final class Link {
         CALL(0),
         /** The call has its runner to itself. */
         ALONE(1),
-        STOP(2);
+        STOP(2),
+        /** An {@linkplain #readAnswer answer} follows. */
+        CUT(3);
 
         private final int code;
 
@@ -107,14 +112,33 @@ public final class Link {
         out.flush();
     }
 
-    /** It travels with the next message. */
-    public void writeVersion(long version) throws IOException {
-        out.writeInt(VERSION);
-        out.writeLong(version);
+    public void askForACut(CutWish wish) throws IOException {
+        out.writeInt(ASKS_FOR_A_CUT);
+        write(wish.bytes());
     }
 
-    public long readVersion() throws IOException {
-        return in.readLong();
+    public void askForTheCredential() throws IOException {
+        out.writeInt(ASKS_FOR_THE_CREDENTIAL);
+        out.flush();
+    }
+
+    public void writeCut(byte[] answer) throws IOException {
+        out.writeByte(Signal.CUT.code);
+        write(answer);
+    }
+
+    public void refuseCut(Ending why) throws IOException {
+        out.writeByte(Signal.CUT.code);
+        write(why);
+    }
+
+    /** Reads the message with which the server answers a runner, or throws its refusal. */
+    public byte[] readAnswer() throws IOException {
+        int length = readLength();
+        if (length == NO_MORE) {
+            throw readEnding().asException();
+        }
+        return readMessage(length);
     }
 
     public Request readRequest() throws IOException {
@@ -141,7 +165,7 @@ public final class Link {
     /** The length of the next message, so that its reader can decide whether it has room. */
     public int readLength() throws IOException {
         int length = in.readInt();
-        if (length < VERSION) {
+        if (length < ASKS_FOR_THE_CREDENTIAL) {
             throw new IOException("expected the length of a message; found " + length);
         }
         return length;

@@ -1,22 +1,34 @@
 package io.fedcat.engines.flight.link;
 
 import io.fedcat.engines.flight.Statement;
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of Flight, as the server passes it to a runner.
  *
  * @param method its full name in gRPC
- * @param headers the caller's {@link #CREDENTIAL}, and those of {@link #PASSED_HEADERS} that it sent
+ * @param headers the server's own, and those of {@link #PASSED_HEADERS} that the caller sent
  * @param messages all that the caller sent, unparsed
  */
 public record Request(String method, Map<String, String> headers, List<byte[]> messages) {
     /** It bounds the text of a query, and its parameters. */
     public static final int MAX_BYTES = 4 << 20;
 
+    /** The server sets it only for a statement, in a runner of that credential's own. */
     public static final String CREDENTIAL = "fedcat-credential";
+
+    /** The server sets it to the catalog's retention. */
+    public static final String RETENTION_MS = "fedcat-retention-ms";
+
+    /** The namespace of the tables that a query names without one. */
+    public static final String NAMESPACE = "fedcat-namespace";
+
     /** The server sets it if the call is to have only its {@link ThreadShare}. */
     public static final String CROWDED = "fedcat-crowded";
 
@@ -49,7 +61,27 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     public static final String AUTOCOMMIT = "fedcat-autocommit";
 
     public static final List<String> PASSED_HEADERS =
-            List.of(USER_AGENT, JVM_ZONE, DRIVER, READ_TIMES, AUTOCOMMIT, Statement.VERSION);
+            List.of(USER_AGENT, JVM_ZONE, DRIVER, READ_TIMES, AUTOCOMMIT, NAMESPACE, Statement.VERSION);
+
+    /** @param bareMethod such as DoGet */
+    public boolean is(String bareMethod) {
+        return method.endsWith("/" + bareMethod);
+    }
+
+    /** The retained version that it asks for; null for the newest. */
+    public @Nullable Long version() {
+        String version = headers.get(Statement.VERSION);
+        if (version != null && !version.matches("\\d{1,18}")) {
+            throw ErrorCode.MALFORMED.exception("expected %s to be a version; found '%s'", Statement.VERSION, version);
+        }
+        return version == null ? null : Long.valueOf(version);
+    }
+
+    public Optional<String> namespace() {
+        return Optional.ofNullable(headers.get(NAMESPACE))
+                .filter(name -> !name.isEmpty())
+                .map(name -> Limits.identifier("a namespace in " + NAMESPACE, name));
+    }
 
     public Request with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);

@@ -28,7 +28,7 @@ public record Setup(
         SqlOptions inACrowd,
         int calls,
         long maxSpillMib,
-        long queryTimeoutMs,
+
         CopySharing.Room copies) {
     private static final ObjectMapper JSON = new ObjectMapper();
 

@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.runner;
 
 import io.fedcat.engines.flight.Statuses;
+import io.fedcat.engines.flight.link.CutWish;
 import io.fedcat.engines.flight.link.Link;
 import io.grpc.Context;
 import java.io.IOException;
@@ -15,35 +16,43 @@ import org.apache.arrow.flight.CallStatus;
 final class CallControl {
     static final Context.Key<CallControl> KEY = Context.key("fedcat-call");
 
+    private interface Question {
+        void ask() throws IOException;
+    }
+
     private final Link link;
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private final CompletableFuture<Boolean> alone = new CompletableFuture<>();
+    private volatile CompletableFuture<byte[]> cut = new CompletableFuture<>();
 
     CallControl(Link link) {
         this.link = link;
     }
 
-    /** Call it before anything that must not happen twice, or that leaves the caller with part of a result. */
+    /** Call it before anything that must not happen twice. */
     void awaitBeingAlone() {
-        try {
-            if (!alone.isDone()) {
-                link.askToBeAlone();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!alone.isDone()) {
+            ask(link::askToBeAlone);
         }
         if (!alone.join() || stopped.isDone()) {
-            throw Statuses.of(CallStatus.CANCELLED, "the query was cancelled");
+            throw cancelled();
         }
     }
 
-    /** A repeat must read the version that the caller is about to be told. */
-    void noteVersion(long version) {
-        try {
-            link.writeVersion(version);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    CompletableFuture<byte[]> askForACut(CutWish wish) {
+        CompletableFuture<byte[]> asked = new CompletableFuture<>();
+        cut = asked;
+        whenStopped(() -> asked.completeExceptionally(cancelled()));
+        if (!asked.isDone()) {
+            ask(() -> link.askForACut(wish));
         }
+        return asked;
+    }
+
+    /** Has the call repeated in a runner that may hold its credential, and returns what ends it here. */
+    RuntimeException askForTheCredential() {
+        ask(link::askForTheCredential);
+        return cancelled();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // If it fails, the server kills the runner.
@@ -51,10 +60,31 @@ final class CallControl {
         stopped.thenRun(cancel);
     }
 
-    void receive(Link.Signal signal) {
+    /** It reads what follows the signal. */
+    void receive(Link.Signal signal) throws IOException {
+        if (signal == Link.Signal.CUT) {
+            try {
+                cut.complete(link.readAnswer());
+            } catch (RuntimeException refusal) {
+                cut.completeExceptionally(refusal);
+            }
+            return;
+        }
         if (signal == Link.Signal.STOP) {
             stopped.complete(true);
         }
         alone.complete(signal == Link.Signal.ALONE);
+    }
+
+    private static void ask(Question question) {
+        try {
+            question.ask();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static RuntimeException cancelled() {
+        return Statuses.of(CallStatus.CANCELLED, "the query was cancelled");
     }
 }

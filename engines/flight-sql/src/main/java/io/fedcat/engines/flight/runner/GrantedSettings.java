@@ -20,8 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The stores' settings that the server has given this runner, which are those of the tables that its caller has read. */
+/** The stores' settings that the server has given this runner, which are those of the tables that it has been given. */
 final class GrantedSettings implements Supplier<SortedMap<String, Map<String, String>>> {
     /** As often as the server looks at its file. */
     private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
@@ -45,7 +46,7 @@ final class GrantedSettings implements Supplier<SortedMap<String, Map<String, St
     }
 
     /** Call it before a table's stores are opened. */
-    void obtain(String credential, Table table, long version) {
+    void obtain(@Nullable String credential, Table table, long version) {
         Access.Wish wish = new Access.Wish(
                 credential,
                 table.name().toString(),

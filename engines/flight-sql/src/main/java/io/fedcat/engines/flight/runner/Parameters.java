@@ -5,6 +5,7 @@ import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.engines.flight.Statement.Placeholders;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.engines.flight.link.JavaClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,7 @@
 package io.fedcat.engines.flight.runner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.engines.duckdb.CopyExpiry;
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.Prefetcher;
@@ -10,32 +12,33 @@ import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.Statuses;
-import io.fedcat.engines.flight.arrow.ArrowBatches;
+import io.fedcat.engines.flight.arrow.ArrowResults;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.engines.flight.link.JavaClient;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.statements.Statements;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on the calling thread. Their time and their memory are limited from outside: see {@link RunnerMain}. */
 final class Queries {
-    /** Room for a row of 128 MiB. Arrow rounds each buffer up to a power of two, and holds the old one while it grows. */
-    private static final long MAX_BATCH_BYTES = 384 << 20;
 
     /** A query's syntax tree takes hundreds of times the memory of its text. */
     private static final int MAX_SQL_CHARACTERS = 128 * 1024;
@@ -46,7 +49,9 @@ final class Queries {
     private final BufferAllocator memory;
     private final Stores stores;
     private final GrantedSettings settings;
+    private final ServedCuts cuts;
     private final CopyExpiry expiry;
+    private volatile Duration retention = Duration.ZERO;
 
     Queries(
             SqlEngine alone,
@@ -54,8 +59,10 @@ final class Queries {
             Prefetcher prefetcher,
             BufferAllocator memory,
             Stores stores,
-            GrantedSettings settings) {
+            GrantedSettings settings,
+            ServedCuts cuts) {
         this.settings = settings;
+        this.cuts = cuts;
         this.expiry = new CopyExpiry(stores);
         this.alone = alone;
         this.inACrowd = inACrowd;
@@ -69,19 +76,28 @@ final class Queries {
     }
 
     private CutSource cutsOf(Caller caller) {
-        expiry.startOnce(caller.catalog(), cutsOf(caller, CutSource.newest(caller.catalog())));
-        return cutsOf(caller, caller.cuts());
+        retention = Duration.ofMillis(
+                Long.parseLong(requireNonNull(caller.request().headers().get(Request.RETENTION_MS))));
+        expiry.startOnce(() -> retention, newest());
+        Caller.Writer writer = caller.writer();
+        return writer == null
+                ? admitting(cuts.of(caller.control()), null)
+                : admitting(CutSource.newest(writer.catalog()), writer.credential());
+    }
+
+    private CutSource newest() {
+        return admitting(cuts.newest(), null);
     }
 
     /** Refuses a cut that has a source outside the list, before any store is opened. */
-    private CutSource cutsOf(Caller caller, CutSource cuts) {
+    private CutSource admitting(CutSource source, @Nullable String credential) {
         return names -> {
-            HeldCut held = cuts.take(names);
+            HeldCut held = source.take(names);
             try {
                 for (TableName name : names) {
                     Table table = held.cut().table(name);
                     stores.allowedLocations().admit(table);
-                    settings.obtain(caller.credential(), table, held.cut().version());
+                    settings.obtain(credential, table, held.cut().version());
                     expiry.note(table);
                 }
                 return held;
@@ -124,47 +140,54 @@ final class Queries {
                                     + " autocommit be turned off. Set it if the application relies on no rollback")
                             .formatted(Request.AUTOCOMMIT));
         }
+        Caller.Writer writer = caller.writer();
+        if (writer == null) {
+            throw caller.control().askForTheCredential();
+        }
         return new Statements(
                 cutsOf(caller),
                 engineOf(caller),
-                table -> WorkerContext.of(caller.catalog(), stores, table, "sql-server")
+                table -> WorkerContext.of(writer.catalog(), stores, table, "sql-server")
                         .withListener(event -> {}));
     }
 
+    /** A query in which each table has its namespace. */
+    String qualified(Caller caller, String sql) {
+        requireShort(sql);
+        return caller.request()
+                .namespace()
+                .filter(any -> !ShowTables.is(sql))
+                .map(namespace -> engineOf(caller).inNamespace(sql, namespace))
+                .orElse(sql);
+    }
+
     Description describe(Caller caller, String sql) {
-        return engineOf(caller).describe(textOf(caller, sql), cutsOf(caller));
+        requireShort(sql);
+        if (ShowTables.is(sql)) {
+            ShowTables.requireNewest(caller.version());
+            return engineOf(caller).describe(ShowTables.queryOf(Stream.empty()), cutsOf(caller));
+        }
+        return engineOf(caller).describe(sql, cutsOf(caller));
     }
 
     String withParameters(Caller caller, String template, List<String> constants) {
-        return engineOf(caller).withParameters(textOf(caller, template), constants);
+        requireShort(template);
+        return ShowTables.is(template) && constants.isEmpty()
+                ? template
+                : engineOf(caller).withParameters(template, constants);
     }
 
+    /** The server has answered SHOW TABLES itself. */
     void stream(Caller caller, Statement statement, ServerStreamListener client) {
-        answer(client, () -> query(caller, statement, client));
-    }
-
-    /** Sends rows that come from the catalog and not from the engine. */
-    void list(Schema schema, Supplier<List<List<@Nullable Object>>> rows, ServerStreamListener client) {
-        answer(client, () -> {
-            var remaining = rows.get().iterator();
-            send(schema, () -> remaining.hasNext() ? remaining.next() : null, client, () -> {});
-        });
-    }
-
-    /** The reply ends without an error only after its last row. */
-    private static void answer(ServerStreamListener client, Runnable sendRows) {
-        try {
-            sendRows.run();
-        } catch (Throwable failure) {
-            client.error(Statuses.of(failure));
-            return;
-        }
-        client.completed();
+        ArrowResults.answer(client, () -> query(caller, statement, client));
     }
 
     /** The cut is taken here, after any wait, and every row of the result comes from it. */
     private void query(Caller caller, Statement statement, ServerStreamListener client) {
-        try (QueryResult rows = engineOf(caller).query(textOf(caller, statement.sql()), cutsOf(caller))) {
+        // Only a ticket that a client has made itself can lack a namespace.
+        String sql = statement.columns() == null ? qualified(caller, statement.sql()) : statement.sql();
+        requireShort(sql);
+        try (QueryResult rows = engineOf(caller).query(sql, cutsOf(caller))) {
             caller.control().whenStopped(rows::cancel);
             // Once the query runs, its columns cost nothing. A client that was told them must get them at once, or it
             // could not cancel.
@@ -175,9 +198,9 @@ final class Queries {
                 throw changed();
             }
             if (caller.version() == null) {
-                prefetcher.note(rows, cutsOf(caller));
+                prefetcher.note(rows, newest());
             }
-            rows.cut().ifPresent(cut -> caller.control().noteVersion(cut.version()));
+
             Map<String, String> metadata = rows.cut()
                     .map(cut -> Map.of(Statement.VERSION, Long.toString(cut.version())))
                     .orElse(Map.of());
@@ -186,13 +209,13 @@ final class Queries {
             JavaClient reader = caller.client();
             JdbcValues jdbc = new JdbcValues(reader.zone());
             Schema sent = statement.prepared() ? reader.preparedColumns(columns) : columns;
-            send(
+            ArrowResults.send(
+                    memory,
                     new Schema(sent.getFields(), metadata),
                     statement.prepared() && reader.mayBeJdbc() && !reader.readsAnyTime()
                             ? () -> jdbc.checked(columns.getFields(), next.get())
                             : next,
-                    client,
-                    caller.control()::awaitBeingAlone);
+                    client);
         }
     }
 
@@ -224,33 +247,14 @@ final class Queries {
         Statement.Placeholders prepared = statement.parameters();
         return prepared != null
                 && rows.cut()
-                        .map(cut -> engineOf(caller).describe(textOf(caller, statement.template()), CutSource.of(cut)))
+                        .map(cut -> describeAt(caller, statement.template(), cut))
                         .filter(now -> !now.shape().equals(prepared.shape()))
                         .isPresent();
     }
 
-    /** @param beforeAPart is run before each batch but the last */
-    private void send(
-            Schema schema,
-            Supplier<@Nullable List<@Nullable Object>> rows,
-            ServerStreamListener client,
-            Runnable beforeAPart) {
-        try (BufferAllocator ofQuery = memory.newChildAllocator("query", 0, MAX_BATCH_BYTES);
-                VectorSchemaRoot batch = VectorSchemaRoot.create(schema, ofQuery)) {
-            ArrowBatches batches = new ArrowBatches(batch, rows);
-            client.start(batch);
-            while (batches.fillNext()) {
-                if (!batches.hasEnded()) {
-                    beforeAPart.run();
-                }
-                client.putNext();
-            }
-        }
-    }
-
-    private static String textOf(Caller caller, String sql) {
-        requireShort(sql);
-        return ShowTables.expand(sql, caller::catalog, caller.version());
+    private Description describeAt(Caller caller, String template, Cut cut) {
+        requireShort(template);
+        return engineOf(caller).describe(template, CutSource.of(cut));
     }
 
     private static void requireShort(String sql) {

@@ -10,10 +10,10 @@ import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.engines.flight.link.JavaClient;
 import io.fedcat.statements.Statements;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -22,12 +22,15 @@ import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
 import org.apache.arrow.flight.FlightInfo;
+import org.apache.arrow.flight.FlightProducer.CallContext;
+import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.flight.PutResult;
 import org.apache.arrow.flight.Result;
 import org.apache.arrow.flight.SchemaResult;
 import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.sql.NoOpFlightSqlProducer;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
@@ -43,7 +46,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Flight SQL's calls about queries and statements. Describing a query reads no row. Its rows, and their one cut, are taken by DoGet. */
-final class QueryProducer extends MetadataProducer {
+final class QueryProducer extends NoOpFlightSqlProducer {
     private static final int MAX_RUNS = 10_000;
 
     /** What fedcat's JDBC driver is told of a statement that changes rows. By the lack of any column it knows an earlier release. */
@@ -55,8 +58,7 @@ final class QueryProducer extends MetadataProducer {
     private final Queries queries;
     private final BufferAllocator memory;
 
-    QueryProducer(Queries queries, BufferAllocator memory, Duration timeout) {
-        super(queries, timeout);
+    QueryProducer(Queries queries, BufferAllocator memory) {
         this.queries = queries;
         this.memory = memory;
     }
@@ -64,15 +66,15 @@ final class QueryProducer extends MetadataProducer {
     @Override
     public FlightInfo getFlightInfoStatement(
             CommandStatementQuery query, CallContext call, FlightDescriptor descriptor) {
-        List<ResultColumn> columns = describe(call, query.getQuery()).columns();
-        return infoOf(
-                ArrowTypes.schemaOf(columns), Statement.plain(query.getQuery()).ticket(columns, false), descriptor);
+        String sql = qualified(call, query.getQuery());
+        List<ResultColumn> columns = describe(call, sql).columns();
+        return infoOf(ArrowTypes.schemaOf(columns), Statement.plain(sql).ticket(columns, false), descriptor);
     }
 
     @Override
     public SchemaResult getSchemaStatement(CommandStatementQuery query, CallContext call, FlightDescriptor descriptor) {
-        return new SchemaResult(
-                ArrowTypes.schemaOf(describe(call, query.getQuery()).columns()));
+        return new SchemaResult(ArrowTypes.schemaOf(
+                describe(call, qualified(call, query.getQuery())).columns()));
     }
 
     @Override
@@ -83,7 +85,8 @@ final class QueryProducer extends MetadataProducer {
     @Override
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
-        String sql = request.getQuery();
+        String sql =
+                Statements.isStatement(request.getQuery()) ? request.getQuery() : qualified(call, request.getQuery());
         JavaClient driver = Caller.of(call).client();
         Statements.Prepared change = Statements.isStatement(sql) ? prepare(Caller.of(call), sql, List.of()) : null;
         Description description = change == null ? describe(call, sql) : change.parameters();
@@ -136,7 +139,7 @@ final class QueryProducer extends MetadataProducer {
         };
     }
 
-    /** DoGet never changes rows. Clients may repeat it, and so does a runner's rehearsal. */
+    /** DoGet never changes rows. Clients may repeat it, and so does the server. */
     @Override
     public Runnable acceptPutStatement(
             CommandStatementUpdate update, CallContext call, FlightStream values, StreamListener<PutResult> client) {
@@ -256,6 +259,11 @@ final class QueryProducer extends MetadataProducer {
             CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
         return new SchemaResult(
                 preparedSchema(columnsOf(Statement.of(query.getPreparedStatementHandle()), call), call));
+    }
+
+    /** So that a ticket or a handle keeps the namespace of the call that made it. */
+    private String qualified(CallContext call, String sql) {
+        return translating(() -> queries.qualified(Caller.of(call), sql));
     }
 
     private Description describe(CallContext call, String sql) {

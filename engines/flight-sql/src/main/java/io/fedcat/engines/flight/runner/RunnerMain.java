@@ -3,7 +3,6 @@ package io.fedcat.engines.flight.runner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.client.ClientThreads;
 import io.fedcat.data.disk.ClassArchive;
 import io.fedcat.data.disk.Disk;
 import io.fedcat.engines.duckdb.CopySharing;
@@ -13,6 +12,7 @@ import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Heartbeat;
+import io.fedcat.engines.flight.link.InnerCall;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
@@ -24,7 +24,6 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.NativeLibraries;
 import io.fedcat.stores.location.AllowedLocations;
 import io.grpc.Context;
-import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -36,22 +35,18 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
-import org.apache.arrow.flight.FlightGrpcUtils;
-import org.apache.arrow.flight.auth.ServerAuthHandler;
-import org.apache.arrow.flight.grpc.ServerInterceptorAdapter;
 import org.apache.arrow.memory.BufferAllocator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A runner: the process in which the SQL server has one credential's calls parsed and answered, several at once. It enforces no limit
+ * A runner: the process in which the SQL server has calls parsed and answered, several at once. It enforces no limit
  * on itself, since DuckDB can crash, ignore an interrupt, or take memory that it does not count. The server kills it instead.
  *
  * <p>Its arguments are its private directory and the server's socket. Its {@link Setup} comes on standard input.
@@ -80,13 +75,16 @@ public final class RunnerMain {
             }
             GrantedSettings settings =
                     new GrantedSettings(new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1]))));
+            ServedCuts cuts = new ServedCuts(new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1]))));
             ExecutorService threads = EngineThreads.newPool("sql-call");
 
             threads.execute(orEnd(directory, () -> {
-                ServerServiceDefinition flight = start(setup, settings, threads);
+                ServerServiceDefinition flight = start(setup, settings, cuts, threads);
+                Callers callers = new Callers(setup);
                 HeapTrimmer heap = new HeapTrimmer();
                 links.forEach(link -> threads.execute(orEnd(
-                        directory, () -> serve(flight, link, work -> threads.execute(orEnd(directory, work)), heap))));
+                        directory,
+                        () -> serve(flight, callers, link, work -> threads.execute(orEnd(directory, work)), heap))));
             }));
             // This ends when the server does, however that happens, and whatever the query is doing.
             fromServer.transferTo(Writer.nullWriter());
@@ -153,7 +151,8 @@ public final class RunnerMain {
     }
 
     /** Each call gets another thread, so that this one hears its signals. */
-    private static void serve(ServerServiceDefinition flight, Link link, Consumer<Work> threads, HeapTrimmer heap)
+    private static void serve(
+            ServerServiceDefinition flight, Callers callers, Link link, Consumer<Work> threads, HeapTrimmer heap)
             throws IOException {
         link.write(Ending.OK);
         CallControl control = new CallControl(link);
@@ -167,18 +166,17 @@ public final class RunnerMain {
             control = new CallControl(link);
             Context context = Context.current().withValue(CallControl.KEY, control);
             threads.accept(() -> context.call(() -> {
-                LinkedCall.serve(requireNonNull(flight.getMethod(request.method())), request, link);
+                link.write(InnerCall.serve(flight, request, () -> callers.of(request), link::write));
                 heap.trimIfGrown();
                 return true;
             }));
         }
     }
 
-    private static ServerServiceDefinition start(Setup setup, GrantedSettings settings, ExecutorService threads)
-            throws IOException {
+    private static ServerServiceDefinition start(
+            Setup setup, GrantedSettings settings, ServedCuts cuts, ExecutorService threads) throws IOException {
         // Each of these takes a good part of a second, mostly to unpack or to load code.
-        CompletableFuture<ClientThreads> clientThreads =
-                CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
+
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
         CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads);
         Stores stores =
@@ -194,14 +192,11 @@ public final class RunnerMain {
                         new Prefetcher(stores),
                         results,
                         stores,
-                        settings),
-                results,
-                Duration.ofMillis(setup.queryTimeoutMs()));
-        ServerServiceDefinition flight = ServerInterceptors.intercept(
-                FlightGrpcUtils.createFlightService(
-                        ArrowMemory.forRequests(Request.MAX_BYTES), producer, ServerAuthHandler.NO_OP, threads),
-                new ServerInterceptorAdapter(List.of(new ServerInterceptorAdapter.KeyFactory<>(
-                        Caller.KEY, new SoleCaller(setup, clientThreads.join(), new CopySharing(setup.copies()))))));
+                        settings,
+                        cuts),
+                results);
+        ServerServiceDefinition flight = InnerCall.serviceOf(producer, Caller.KEY, Caller.class, threads);
+        new CopySharing(setup.copies()).join();
         warm.join();
         fileStores.join();
         return flight;

@@ -6,11 +6,12 @@ import io.fedcat.engines.flight.Statuses;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.apache.arrow.flight.CallStatus;
 
 /**
- * Bounds how many calls have a runner at once. The others wait in order of arrival, first behind their own principal's. Shares go by
+ * Bounds how many long calls run at once, and each principal's part of the quick lane, whose slots {@link Runners} gives out. The others wait in order of arrival, first behind their own principal's. Shares go by
  * principal, since one principal can have any number of keys and JWTs.
  */
 final class Admission {
@@ -20,14 +21,15 @@ final class Admission {
         void close();
     }
 
-    private static final Duration MAX_WAIT = Duration.ofSeconds(30);
     private static final int MAX_WAITING = 256;
 
     /** An open call keeps its request, and the end of its reply, in the server's memory. */
     private static final int USUAL_OPEN_CALLS = 32;
 
     private final Semaphore slots;
+    private final Semaphore listings;
     private final Duration maxWait;
+    private final int quickSlotsPerPrincipal;
     private final int slotsPerPrincipal;
     private final int callsPerPrincipal;
 
@@ -39,14 +41,20 @@ final class Admission {
         private final String principal;
         private final Semaphore own = new Semaphore(slotsPerPrincipal, true);
         private final Semaphore ofStatements = new Semaphore(Math.max(1, slotsPerPrincipal / 2), true);
+        private final Semaphore ownQuick = new Semaphore(quickSlotsPerPrincipal, true);
         private int openCalls;
 
         private Share(String principal) {
             this.principal = principal;
         }
 
-        String principal() {
-            return principal;
+        Held awaitQuickSlot() {
+            acquire(ownQuick, System.nanoTime() + maxWait.toNanos());
+            return ownQuick::release;
+        }
+
+        Held awaitSlotOfListing() {
+            return awaitBoth(ownQuick, listings);
         }
 
         /** Statements that wait for one table would otherwise take every slot, and keep the queries out. */
@@ -65,18 +73,31 @@ final class Admission {
         }
 
         Held awaitSlot() {
-            long deadline = System.nanoTime() + maxWait.toNanos();
-            acquire(own, deadline);
-            try {
-                acquire(slots, deadline);
-            } catch (RuntimeException e) {
+            return awaitBoth(own, slots);
+        }
+
+        /** It overtakes nobody who waits. */
+        Optional<Held> trySlot() {
+            if (own.hasQueuedThreads() || slots.hasQueuedThreads() || !own.tryAcquire()) {
+                return Optional.empty();
+            }
+            if (!slots.tryAcquire()) {
                 own.release();
+                return Optional.empty();
+            }
+            return Optional.of(releasing(own, slots));
+        }
+
+        private Held awaitBoth(Semaphore ofPrincipal, Semaphore ofAll) {
+            long deadline = System.nanoTime() + maxWait.toNanos();
+            acquire(ofPrincipal, deadline);
+            try {
+                acquire(ofAll, deadline);
+            } catch (RuntimeException e) {
+                ofPrincipal.release();
                 throw e;
             }
-            return () -> {
-                slots.release();
-                own.release();
-            };
+            return releasing(ofPrincipal, ofAll);
         }
 
         @Override
@@ -92,7 +113,9 @@ final class Admission {
     /** @param secured false if all callers are one principal, who may then have everything */
     Admission(QueryLimits limits, boolean secured) {
         this.slots = new Semaphore(limits.maxQueries(), true);
-        this.maxWait = limits.timeout().compareTo(MAX_WAIT) < 0 ? limits.timeout() : MAX_WAIT;
+        this.listings = new Semaphore(limits.quickSlots(), true);
+        this.maxWait = limits.maxWait();
+        this.quickSlotsPerPrincipal = limits.quickSlots() / (secured ? 2 : 1);
         this.slotsPerPrincipal = secured ? Math.max(1, limits.maxQueries() / 2) : limits.maxQueries();
         this.callsPerPrincipal =
                 secured ? Math.max(USUAL_OPEN_CALLS, limits.maxQueries()) : MAX_WAITING + limits.maxQueries();
@@ -107,7 +130,14 @@ final class Admission {
         return share;
     }
 
-    private static RuntimeException tooMany() {
+    private static Held releasing(Semaphore ofPrincipal, Semaphore ofAll) {
+        return () -> {
+            ofAll.release();
+            ofPrincipal.release();
+        };
+    }
+
+    static RuntimeException tooMany() {
         return Statuses.of(
                 CallStatus.RESOURCE_EXHAUSTED,
                 "too many queries are running. Close the results that you no longer read, or try again later");

@@ -11,11 +11,16 @@ import io.fedcat.client.ClientThreads;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.Statement;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.ClockReading;
 import io.grpc.Metadata;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,41 +39,65 @@ final class Callers implements AutoCloseable {
     private static final Pattern CREDENTIAL = Pattern.compile("\\p{Graph}+");
     private static final int MAX_CREDENTIALS = 4096;
 
+    /** A client that shows one credential. It is closed once neither the cache nor any call has it. */
+    private static final class Line implements AutoCloseable {
+        final FedcatClient catalog;
+        private final AtomicInteger users = new AtomicInteger(1);
+
+        Line(FedcatClient catalog) {
+            this.catalog = catalog;
+        }
+
+        boolean tryUse() {
+            return users.updateAndGet(count -> count == 0 ? 0 : count + 1) > 0;
+        }
+
+        @Override
+        public void close() {
+            if (users.decrementAndGet() == 0) {
+                catalog.close();
+            }
+        }
+    }
+
     private final ClientThreads threads = new ClientThreads(2);
     private final ClientOptions options;
     private final boolean secured;
-    private final Cache<String, FedcatClient> byCredential;
+    private final Cache<String, Line> byCredential;
 
     Callers(ClientOptions options, boolean secured) {
         this.options = options;
         this.secured = secured;
         this.byCredential = Caffeine.newBuilder()
                 .maximumSize(MAX_CREDENTIALS)
-                .expireAfterAccess(options.timeout().plus(Duration.ofMinutes(10)))
+                .expireAfterAccess(Duration.ofMinutes(10))
                 .scheduler(Scheduler.systemScheduler())
-                .<String, FedcatClient>removalListener((credential, catalog, cause) ->
-                        Optional.ofNullable(catalog).ifPresent(FedcatClient::close))
+                .<String, Line>removalListener(
+                        (credential, line, cause) -> Optional.ofNullable(line).ifPresent(Line::close))
                 .build();
+    }
+
+    /** Whether the catalog has answered, and said no to the credential or for lack of a grant. */
+    static boolean isDenial(CatalogException e) {
+        return e.code() == ErrorCode.FORBIDDEN || e.code() == ErrorCode.UNAUTHENTICATED;
     }
 
     Authenticated authenticate(Metadata headers) {
         String authorization = headers.get(AUTHORIZATION);
         String credential = secured ? credentialIn(authorization) : "";
         boolean loggingIn = authorization != null && authorization.regionMatches(true, 0, "basic", 0, 5);
-        return new Authenticated(
-                credential,
-                principalOf(credential, headers.get(CATALOG)),
-                loggingIn ? (secured ? credential : "anonymous") : null);
-    }
-
-    /** A client that shows a credential, if the catalog accepts that. */
-    FedcatClient catalogAs(String credential) {
-        principalOf(credential, null);
-        return Optional.ofNullable(byCredential.getIfPresent(credential)).orElseThrow(Callers::noCredential);
+        return authenticate(credential, headers.get(CATALOG), loggingIn ? (secured ? credential : "anonymous") : null);
     }
 
     Authenticated authenticate(String credential) {
-        return new Authenticated(credential, principalOf(credential, null), null);
+        return authenticate(credential, null, null);
+    }
+
+    /** Does some work with a client that shows a credential. */
+    <T> T as(String credential, Function<FedcatClient, T> work) {
+        try (Line line = lineOf(credential)) {
+            return work.apply(line.catalog);
+        }
     }
 
     @Override
@@ -78,34 +107,38 @@ final class Callers implements AutoCloseable {
     }
 
     /** Only a credential that the catalog has accepted is kept, so a stranger's guesses cannot push out real callers. */
-    private String principalOf(String credential, @Nullable String meantCatalog) {
-        FedcatClient known = byCredential.getIfPresent(credential);
-        if (known != null) {
-            return ask(known, meantCatalog);
-        }
-        FedcatClient created = threads.connect(
-                options.withCredentials(secured ? options.credentials().showing(credential) : Credentials.NONE));
-        FedcatClient kept = null;
+    private Authenticated authenticate(String credential, @Nullable String meantCatalog, @Nullable String token) {
+        Line line = lineOf(credential);
         try {
-            String principal = ask(created, meantCatalog);
-            kept = byCredential.get(credential, unused -> created);
-            return principal;
-        } finally {
-            if (!created.equals(kept)) {
-                created.close();
-            }
+            Authenticated caller = new Authenticated(credential, token, line);
+            requireCatalog(line.catalog, meantCatalog);
+            var unused = byCredential.get(credential, unknown -> {
+                line.tryUse();
+                return line;
+            });
+            return caller;
+        } catch (RuntimeException e) {
+            line.close();
+            throw e;
         }
     }
 
-    private static String ask(FedcatClient catalog, @Nullable String meant) {
-        String principal = Blocking.await(catalog.principal());
-        String served = Blocking.await(catalog.catalogTag()).toString();
-        if (meant != null && !meant.equals(served)) {
+    private Line lineOf(String credential) {
+        Line known = byCredential.getIfPresent(credential);
+        return known != null && known.tryUse()
+                ? known
+                : new Line(threads.connect(options.withCredentials(
+                        secured ? options.credentials().showing(credential) : Credentials.NONE)));
+    }
+
+    private static void requireCatalog(FedcatClient catalog, @Nullable String meant) {
+        String served =
+                meant == null ? null : Blocking.await(catalog.catalogTag()).toString();
+        if (!Objects.equals(meant, served)) {
             throw ErrorCode.OTHER_CATALOG.exception(
                     "expected a SQL server of the catalog that --catalog or FEDCAT_URL names; found one of %s. Name that catalog's server, or use --local",
                     served);
         }
-        return principal;
     }
 
     /** Many tools can send only a user and a password. The password is then the credential, and the user is ignored. */
@@ -136,15 +169,70 @@ final class Callers implements AutoCloseable {
         }
     }
 
-    /**
-     * @param credential empty if the catalog has no security
-     * @param token what a client that sent a password is to send from now on. It is the same credential, so there is no session.
-     */
-    record Authenticated(
-            String credential, String principal, @Nullable String token) {
+    /** The caller of one call, which closes it. */
+    static final class Authenticated implements AutoCloseable {
+        private final String credential;
+        private final @Nullable String token;
+        private final Line line;
+        private volatile long readAtNanos = System.nanoTime();
+        private volatile ClockReading reading;
+
+        private Authenticated(String credential, @Nullable String token, Line line) {
+            this.credential = credential;
+            this.token = token;
+            this.line = line;
+            this.reading = Blocking.await(line.catalog.standing());
+        }
+
+        /** Empty if the catalog has no security. */
+        String credential() {
+            return credential;
+        }
+
+        String principal() {
+            return reading.principal();
+        }
+
+        /** What a client that sent a password is to send from now on. It is the same credential, so there is no session. */
+        @Nullable
+        String token() {
+            return token;
+        }
+
+        FedcatClient catalog() {
+            return line.catalog;
+        }
+
+        ClockReading reading() {
+            return reading;
+        }
+
+        /** When the catalog was last asked about this caller. */
+        long readAtNanos() {
+            return readAtNanos;
+        }
+
+        /** Nothing if the node did not say: it is of an earlier release, or the caller has very many grants. */
+        Optional<Scopes> readable() {
+            return Optional.of(reading.readable())
+                    .filter(said -> !said.isEmpty())
+                    .map(Scopes::of);
+        }
+
+        void readAgain() {
+            long began = System.nanoTime();
+            reading = Blocking.await(line.catalog.standing());
+            readAtNanos = began;
+        }
+
+        @Override
+        public void close() {
+            line.close();
+        }
+
         @Override
         public String toString() {
-            return principal;
+            return principal();
         }
     }
 }

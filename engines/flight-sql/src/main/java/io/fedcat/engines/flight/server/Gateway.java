@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Request;
+import io.fedcat.engines.flight.listing.Lister;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** Takes Flight's calls as raw bytes, authenticates them, and stops those that are cancelled or out of time. */
 final class Gateway implements AutoCloseable {
@@ -48,6 +51,8 @@ final class Gateway implements AutoCloseable {
     private final Admission admission;
     private final Runners runners;
     private final Duration timeout;
+    private final Lister lister;
+    private final Metrics metrics;
     private final LargeMessages largeMessages = new LargeMessages();
     private final Set<OpenCall> open = ConcurrentHashMap.newKeySet();
     private final ExecutorService relays = Executors.newCachedThreadPool(new DefaultThreadFactory("sql-relay", true));
@@ -55,14 +60,22 @@ final class Gateway implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("sql-time-limits", true));
 
     @SuppressWarnings("FutureReturnValueIgnored") // It repeats until it is shut down.
-    Gateway(Callers callers, StrangerLimiter strangers, Admission admission, Runners runners, Duration timeout) {
+    Gateway(
+            Callers callers,
+            StrangerLimiter strangers,
+            Admission admission,
+            Runners runners,
+            Metrics metrics,
+            Duration timeout)
+            throws IOException {
+        this.metrics = metrics;
         this.callers = callers;
         this.strangers = strangers;
         this.admission = admission;
         this.runners = runners;
         this.timeout = timeout;
-        watch.scheduleWithFixedDelay(
-                () -> open.forEach(OpenCall::stopIfLate), WATCH_EVERY_MS, WATCH_EVERY_MS, MILLISECONDS);
+        this.lister = new Lister(timeout, relays);
+        watch.scheduleWithFixedDelay(this::review, WATCH_EVERY_MS, WATCH_EVERY_MS, MILLISECONDS);
     }
 
     ServerServiceDefinition service() {
@@ -76,12 +89,16 @@ final class Gateway implements AutoCloseable {
         return service.build();
     }
 
+    Metrics metrics() {
+        return metrics;
+    }
+
     Duration timeout() {
         return timeout;
     }
 
-    Relay relayTo(Reply reply, TimeLimit timeLimit) {
-        return new Relay(runners, largeMessages, reply, timeLimit);
+    Relay relayTo(Reply reply, TimeLimit timeLimit, Callers.Authenticated caller, Admission.Share share) {
+        return new Relay(runners, largeMessages, lister, metrics, reply, timeLimit, caller, share);
     }
 
     void execute(Runnable relay) {
@@ -105,6 +122,16 @@ final class Gateway implements AutoCloseable {
         open.forEach(call -> call.stop(new Ending(Status.Code.UNAVAILABLE, "the server is stopping")));
         watch.shutdownNow();
         relays.shutdown();
+    }
+
+    /** A failure must not end the schedule, on which every limit rests. */
+    private void review() {
+        try {
+            open.forEach(OpenCall::review);
+            runners.tend();
+        } catch (RuntimeException e) {
+            LoggerFactory.getLogger(Gateway.class).error("Could not review the calls and the runners", e);
+        }
     }
 
     private ServerCall.Listener<byte[]> startCall(ServerCall<byte[], byte[]> call, Metadata headers) {
@@ -133,6 +160,12 @@ final class Gateway implements AutoCloseable {
         Admission.Share share;
         try {
             caller = whoIsIt.get();
+        } catch (RuntimeException e) {
+            metrics.noteRefusal();
+            refuse(call, e);
+            return Optional.empty();
+        }
+        try {
             strangers.recognise(call);
             if (!caller.credential().isEmpty()
                     && List.of(DO_ACTION, DO_PUT)
@@ -141,6 +174,8 @@ final class Gateway implements AutoCloseable {
             }
             share = admission.open(caller.principal());
         } catch (RuntimeException e) {
+            caller.close();
+            metrics.noteRefusal();
             refuse(call, e);
             return Optional.empty();
         }

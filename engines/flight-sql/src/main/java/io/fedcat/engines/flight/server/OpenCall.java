@@ -8,7 +8,6 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +29,7 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
     private final Gateway gateway;
     private final ServerCall<byte[], byte[]> call;
     private final String method;
-    private final String credential;
+    private final Callers.Authenticated caller;
     private final Map<String, String> headers;
     private final Admission.Share share;
     private final TimeLimit timeLimit;
@@ -54,13 +53,12 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
         this.gateway = gateway;
         this.call = call;
         this.method = String.valueOf(call.getMethodDescriptor().getBareMethodName());
-        this.credential = caller.credential();
-        this.headers = new HashMap<>(headers);
-        this.headers.put(Request.CREDENTIAL, credential);
+        this.caller = caller;
+        this.headers = headers;
         this.share = share;
         this.timeLimit = new TimeLimit(gateway.timeout());
-        this.reply = new Reply(call, caller.token());
-        this.relay = gateway.relayTo(reply, timeLimit);
+        this.reply = new Reply(call, caller.token(), gateway.metrics());
+        this.relay = gateway.relayTo(reply, timeLimit, caller, share);
     }
 
     void start() {
@@ -112,20 +110,24 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
     }
 
     void stop(Ending why) {
-        relay.stop(why, Attempt.TIME_TO_STOP_IN_COMPANY);
+        relay.stop(why);
+    }
+
+    /** Call it many times a second, from one thread. */
+    void review() {
+        stopIfLate();
+        relay.review();
     }
 
     /** The time that a call may need to stop is part of its limit, but at most a twentieth of that. */
-    void stopIfLate() {
+    private void stopIfLate() {
         Duration toStop = Collections.min(
                 List.of(Attempt.TIME_TO_STOP_IN_COMPANY, gateway.timeout().dividedBy(20)));
         if (timeLimit.isOverBy(toStop.negated())) {
-            relay.stop(
-                    new Ending(
-                            Status.Code.DEADLINE_EXCEEDED,
-                            "the query took longer than the server's limit of %s s"
-                                    .formatted(gateway.timeout().toSeconds())),
-                    toStop);
+            relay.stop(new Ending(
+                    Status.Code.DEADLINE_EXCEEDED,
+                    "the query took longer than the server's limit of %s s"
+                            .formatted(gateway.timeout().toSeconds())));
         }
         if (timeLimit.isOverBy(TIME_TO_READ)) {
             reply.reset();
@@ -133,7 +135,7 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
     }
 
     boolean isRunning(String askersCredential, ByteString askedTicket) {
-        return credential.equals(askersCredential) && askedTicket.equals(ticket) && !reply.hasEnded();
+        return caller.credential().equals(askersCredential) && askedTicket.equals(ticket) && !reply.hasEnded();
     }
 
     private void answer() {
@@ -149,7 +151,8 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
         switch (method.equals(Gateway.DO_ACTION) ? RawMessages.typeOf(first) : "") {
             case RawMessages.CLOSE -> reply.end(Ending.OK);
             case RawMessages.CANCEL, RawMessages.OLDER_CANCEL -> {
-                reply.send(RawMessages.answerTo(first, gateway.cancel(credential, RawMessages.ticketToCancel(first))));
+                reply.send(RawMessages.answerTo(
+                        first, gateway.cancel(caller.credential(), RawMessages.ticketToCancel(first))));
                 reply.end(Ending.OK);
             }
             default -> {
@@ -164,7 +167,7 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
         users.incrementAndGet();
         gateway.execute(() -> {
             try {
-                relay.run(share, credential, request);
+                relay.run(request);
             } finally {
                 leave();
             }
@@ -175,6 +178,7 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
         if (users.decrementAndGet() == 0) {
             gateway.forget(this);
             share.close();
+            caller.close();
         }
     }
 }

@@ -7,33 +7,42 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Measures all the memory of another process, whoever in it has allocated that. */
-final class ProcessMemory {
+/**
+ * All the memory of another process, whoever in it has allocated that. It is 0 for a process that is ending.
+ *
+ * @param residentMib what is resident or swapped out
+ * @param ownMib that without the files that it has mapped, such as the libraries that all runners share
+ */
+record ProcessMemory(long residentMib, long ownMib) {
+    static final ProcessMemory NONE = new ProcessMemory(0, 0);
+
     private static final boolean HAS_PROC = Files.exists(Path.of("/proc/self/status"));
+
+    private static final Pattern NUMBER = Pattern.compile("\\d+");
 
     /** Without /proc, each reading starts a process. */
     static final Duration INTERVAL = Duration.ofMillis(HAS_PROC ? 20 : 250);
 
-    private static final Pattern IN_PROC = Pattern.compile("(?m)^Vm(?:RSS|Swap):\\s*(\\d+) kB");
-    private static final Pattern IN_PS = Pattern.compile("(\\d+)");
-
-    private ProcessMemory() {}
-
-    /** What is resident or swapped out. It is 0 for a process that is ending. */
-    static long mibOf(Process process) throws IOException {
+    static ProcessMemory of(Process process) throws IOException {
         String pid = Long.toString(process.pid());
-        try (InputStream report = HAS_PROC
+        try (InputStream in = HAS_PROC
                 ? Files.newInputStream(Path.of("/proc", pid, "status"))
                 : new ProcessBuilder("ps", "-o", "rss=", "-p", pid).start().getInputStream()) {
-            long kib = (HAS_PROC ? IN_PROC : IN_PS)
-                    .matcher(new String(report.readAllBytes(), ISO_8859_1))
-                    .results()
-                    .mapToLong(found -> Long.parseLong(found.group(1)))
-                    .sum();
-            return kib >> 10;
+            String report = new String(in.readAllBytes(), ISO_8859_1);
+            long kib = HAS_PROC
+                    ? numberAfter("\nVmRSS:", report) + numberAfter("\nVmSwap:", report)
+                    : numberAfter("", report);
+            return new ProcessMemory(kib >> 10, (kib - numberAfter("\nRssFile:", report)) >> 10);
         }
+    }
+
+    private static long numberAfter(String name, String report) {
+        int at = report.indexOf(name);
+        Matcher number = NUMBER.matcher(report);
+        return at >= 0 && number.find(at) ? Long.parseLong(number.group()) : 0;
     }
 
     /** If the machine runs out of memory between two readings, Linux is to end this process rather than any other. */

@@ -5,13 +5,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.link.Request;
+import io.fedcat.engines.flight.listing.Lister;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 
@@ -40,6 +43,10 @@ final class RawMessages {
     static final String CANCEL = "CancelFlightInfo";
     static final String OLDER_CANCEL = "CancelQuery";
 
+    private static final String PREPARE = "CreatePreparedStatement";
+    private static final Pattern CHANGE = Pattern.compile("(?i)\\s*(insert|update|delete)\\b");
+    private static final Pattern SHOW = Pattern.compile("(?i)show");
+
     private RawMessages() {}
 
     static String typeOf(byte[] action) {
@@ -64,10 +71,39 @@ final class RawMessages {
         if (request.method().endsWith("FlightInfo")) {
             return Statement.changesRows(field(first, 2, 2, 1));
         }
-        return request.method().endsWith("/" + Gateway.DO_PUT)
+        return request.is(Gateway.DO_PUT)
                 ? field(first, 1, 2, 1).toStringUtf8().endsWith("StatementUpdate")
-                : request.method().endsWith("/" + Gateway.DO_ACTION)
-                        && typeOf(first).equals(Statement.EXECUTE);
+                : request.is(Gateway.DO_ACTION) && typeOf(first).equals(Statement.EXECUTE);
+    }
+
+    /** Whether the call prepares, binds or runs an UPDATE, a DELETE or an INSERT. If this misses one, its runner says so. */
+    static boolean concernsAChange(Request request) {
+        byte[] first = request.messages().get(0);
+        if (request.is(Gateway.DO_ACTION) && typeOf(first).equals(PREPARE)) {
+            ByteString sql = field(first, 2, 2, 1);
+            return CHANGE.matcher(sql.substring(0, Math.min(sql.size(), 256)).toStringUtf8())
+                    .lookingAt();
+        }
+        return changesRows(request) || (request.is(Gateway.DO_PUT) && Statement.changesRows(field(first, 1, 2, 2, 1)));
+    }
+
+    /** Whether it is one of Flight SQL's calls about the server and its tables, or fetches SHOW TABLES. */
+    static boolean asksForAListing(Request request) {
+        byte[] first = request.messages().get(0);
+        if (request.is(Gateway.DO_GET)) {
+            return isAListing(field(first, 1, 1))
+                    || (first.length <= Lister.MAX_BYTES && showsTables(field(first, 1, 2, 1)));
+        }
+        return (request.method().endsWith("FlightInfo") || request.is("GetSchema")) && isAListing(field(first, 2, 1));
+    }
+
+    private static boolean isAListing(ByteString type) {
+        return type.toStringUtf8().contains(".CommandGet");
+    }
+
+    private static boolean showsTables(ByteString handle) {
+        return SHOW.matcher(handle.toStringUtf8()).find()
+                && ShowTables.is(Statement.of(handle).sql());
     }
 
     /** What follows the handle of the prepared statement that a call's first message names, in its descriptor or its action. */

@@ -1,128 +1,197 @@
 package io.fedcat.engines.flight.server;
 
 import io.fedcat.engines.flight.link.Ending;
-import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
+import io.fedcat.engines.flight.listing.Lister;
+import io.fedcat.model.table.TableName;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Has a runner answer one call. Only the runner's own ending makes that call a success. */
+/** Has a runner answer one call, and starts over in another where that leaves no trace. Only a runner's own ending makes that call a success. */
 final class Relay {
+    /** Grants that change under a call can turn it away from one shared runner after another. */
+    private static final int MOST_SHARED_ATTEMPTS = 5;
 
-    private static final int MOST_SILENT_STARTS = 2;
+    private static final int MOST_ATTEMPTS = 2 * MOST_SHARED_ATTEMPTS;
+
+    /** A call that has waited longer has its grants read again before it enters a runner. */
+    private static final Duration GRANTS_HOLD_FOR = Duration.ofMillis(100);
 
     private final Runners runners;
     private final LargeMessages largeMessages;
+    private final Lister lister;
+    private final Metrics metrics;
     private final Reply reply;
     private final TimeLimit timeLimit;
+    private final Callers.Authenticated caller;
+    private final Slots slots;
 
-    /** The thread that waits for a slot, and then the attempt that runs. Guarded by this object's lock. */
-    private @Nullable Thread waiting;
-
+    /** Guarded by this object's lock. */
     private @Nullable Attempt working;
 
+    private volatile @Nullable CallCuts checked;
     private volatile boolean stopped;
-    private int silentStarts;
 
-    Relay(Runners runners, LargeMessages largeMessages, Reply reply, TimeLimit timeLimit) {
+    Relay(
+            Runners runners,
+            LargeMessages largeMessages,
+            Lister lister,
+            Metrics metrics,
+            Reply reply,
+            TimeLimit timeLimit,
+            Callers.Authenticated caller,
+            Admission.Share share) {
         this.runners = runners;
         this.largeMessages = largeMessages;
+        this.lister = lister;
+        this.metrics = metrics;
         this.reply = reply;
         this.timeLimit = timeLimit;
+        this.caller = caller;
+        this.slots = new Slots(share);
     }
 
     /** The reply ends after the runner is free again, so that the client's next call finds it. */
-    void run(Admission.Share share, String credential, Request request) {
+    void run(Request request) {
         Ending ending;
-        try (Admission.Held slot = awaitSlot(share, RawMessages.changesRows(request))) {
-            ending = reply.hasEnded() ? OpenCall.CANCELLED : answer(share.principal(), credential, request);
+        try (slots;
+                CallCuts cuts = new CallCuts(caller, request)) {
+            checked = cuts;
+            ending = RawMessages.asksForAListing(request) ? list(request) : answer(request, cuts);
         } catch (IOException e) {
             ending = new Ending(Status.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
         } catch (Throwable failure) {
             ending = Ending.of(failure);
         }
+        checked = null;
         reply.end(ending);
     }
 
-    /** Ends the reply at once, and the work within the given time. Any thread may call this. */
-    synchronized void stop(Ending why, Duration within) {
+    /** Ends the reply at once, and the work soon, but within the time limit. Any thread may call this. */
+    synchronized void stop(Ending why) {
         if (reply.hasEnded()) {
             return;
         }
         reply.end(why);
         stopped = true;
-        if (waiting != null) {
-            waiting.interrupt();
-        }
+        slots.stop();
         if (working != null) {
-            working.stop(within);
+            working.cancel(timeLimit.left());
         }
     }
 
-    private Admission.Held awaitSlot(Admission.Share share, boolean changesRows) {
+    /** Call it many times a second, from one thread. */
+    void review() {
+        Attempt attempt;
         synchronized (this) {
-            waiting = Thread.currentThread();
+            attempt = working;
         }
-        try {
-            return changesRows ? share.awaitSlotOfStatement() : share.awaitSlot();
-        } finally {
-            synchronized (this) {
-                waiting = null;
-                // An interrupt that came too late would close the link.
-                Thread.interrupted();
+        CallCuts cuts = checked;
+        if (attempt != null) {
+            attempt.review();
+        }
+        if (cuts != null && !stopped) {
+            cuts.checkIfDue(this::stop);
+        }
+    }
+
+    private Ending list(Request request) {
+        slots.awaitListing();
+        return lister.answer(request, caller.catalog(), reply::hasEnded, reply::sendInTurn);
+    }
+
+    private Ending answer(Request request, CallCuts cuts) throws IOException, InterruptedException {
+        if (RawMessages.changesRows(request)) {
+            slots.awaitStatement();
+        } else {
+            slots.awaitQuick();
+        }
+        Attempt.Client client = new Attempt.Client(reply, caller.principal(), largeMessages, cuts, slots);
+        List<TableName> guessed = NamedTables.in(request);
+        boolean writes = RawMessages.concernsAChange(request);
+        boolean alone = false;
+        for (int attempts = 0; attempts < MOST_ATTEMPTS; attempts++) {
+            Need need =
+                    needOf(cuts.tables().isEmpty() ? guessed : cuts.tables(), writes, attempts < MOST_SHARED_ATTEMPTS);
+            Attempt.Outcome outcome = attempt(
+                    client, need, writes ? request.with(Request.CREDENTIAL, caller.credential()) : request, alone);
+            if (outcome instanceof Attempt.Ended ended) {
+                return ended.ending();
+            }
+            metrics.noteRepeat((Attempt.Again) outcome);
+            if (outcome == Attempt.Again.UNDER_ANOTHER_LABEL) {
+                caller.readAgain();
+            } else if (outcome == Attempt.Again.WITH_THE_CREDENTIAL) {
+                writes = true;
+            } else if (outcome != Attempt.Again.ELSEWHERE) {
+                alone |= outcome == Attempt.Again.ALONE;
+                slots.awaitLong();
             }
         }
+        throw new IOException("the query had to start over %s times. Run it again".formatted(MOST_ATTEMPTS));
     }
 
-    private Ending answer(String principal, String credential, Request request)
-            throws IOException, InterruptedException {
-        Attempt.Client client = new Attempt.Client(reply, principal, largeMessages);
-        Optional<Ending> inCompany = attempt(client, credential, request, false);
-        if (inCompany.isPresent()) {
-            return inCompany.get();
+    private Need needOf(List<TableName> tables, boolean writes, boolean mayShare) {
+        if (caller.credential().isEmpty()) {
+            return Need.shared(caller.principal(), Scopes.ALL, List.of());
         }
-        // A statement gives way before it has done any work.
-        if (request.method().endsWith("/" + Gateway.DO_GET)) {
-            runners.noteClash(credential);
-        }
-        return attempt(client, credential, request, true).orElseThrow();
+        return caller.readable()
+                .filter(known -> mayShare && !writes && !runners.isOnProbation(caller.principal()))
+                .map(readable -> Need.shared(caller.principal(), readable, tables))
+                .orElseGet(() -> Need.ofOneCredential(caller.principal(), caller.credential(), writes));
     }
 
-    private Optional<Ending> attempt(Attempt.Client client, String credential, Request request, boolean alone)
+    private Attempt.Outcome attempt(Attempt.Client client, Need need, Request request, boolean alone)
             throws IOException, InterruptedException {
+        Runners.Lane lane = alone ? Runners.Lane.ALONE : slots.isLong() ? Runners.Lane.LONG : Runners.Lane.QUICK;
         Optional<Seat> taken =
-                timeLimit.notCounting(() -> runners.take(client.principal, credential, alone, () -> stopped));
+                stopped ? Optional.empty() : timeLimit.notCounting(() -> runners.take(need, lane, () -> stopped));
         if (taken.isEmpty()) {
-            return Optional.of(OpenCall.CANCELLED);
+            return new Attempt.Ended(OpenCall.CANCELLED);
         }
         Seat seat = taken.get();
-        boolean spoilt = true;
+        boolean spoilt = !seat.runner.isFit();
         try {
-            Link link = timeLimit.notCounting(seat.runner::takeLink);
-            Attempt attempt = new Attempt(runners, seat, link, client);
+            if (spoilt || !mayStillEnter(seat.member.label)) {
+                return Attempt.Again.ELSEWHERE;
+            }
+            Attempt attempt = new Attempt(runners, seat, client);
             if (!begin(attempt)) {
-                seat.runner.giveBack(link);
-                spoilt = false;
-                return Optional.of(OpenCall.CANCELLED);
+                return new Attempt.Ended(OpenCall.CANCELLED);
             }
-            Optional<Ending> ending =
-                    attempt.run(runners.areCrowded() ? request.with(Request.CROWDED, "true") : request, alone);
+            seat.runner.clearance().noteCaller(caller);
+            spoilt = true;
+            Attempt.Outcome outcome = attempt.run(withHints(request), alone);
             spoilt = attempt.hasSpoiltItsRunner();
-            if (ending.filter(Ending::isOk).isPresent()) {
-                runners.noteSuccess(credential, request, attempt.age());
+            if (spoilt && (stopped || outcome instanceof Attempt.Ended)) {
+                runners.putOnProbation(caller.principal());
             }
-            return ending;
-        } catch (IOException didNotStart) {
-            if (!seat.runner.fellSilent() || ++silentStarts > MOST_SILENT_STARTS) {
-                throw didNotStart;
-            }
+            return outcome;
         } finally {
             runners.leave(seat, spoilt);
         }
-        return attempt(client, credential, request, alone);
+    }
+
+    private boolean mayStillEnter(Label label) {
+        if (!label.isShared() || caller.credential().isEmpty()) {
+            return true;
+        }
+        if (System.nanoTime() - caller.readAtNanos() > GRANTS_HOLD_FOR.toNanos()) {
+            caller.readAgain();
+        }
+        return caller.readable()
+                .filter(readable -> readable.covers(label.scopes()))
+                .isPresent();
+    }
+
+    private Request withHints(Request request) {
+        Request told = request.with(
+                Request.RETENTION_MS, Long.toString(caller.reading().retentionMs()));
+        return runners.areCrowded() ? told.with(Request.CROWDED, "true") : told;
     }
 
     private synchronized boolean begin(Attempt attempt) {

@@ -7,6 +7,7 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerStreamTracer;
+import java.io.InterruptedIOException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ final class Reply {
     private final ServerCall<byte[], byte[]> call;
     private final Context.CancellableContext context = requireNonNull(RESET.get());
     private final @Nullable String token;
+    private final Metrics metrics;
+    private final long beganAtNanos = System.nanoTime();
     private boolean begun;
     private boolean ended;
     private boolean mayChangeRows;
@@ -41,7 +44,8 @@ final class Reply {
      *
      * @param token see {@link Callers.Authenticated}
      */
-    Reply(ServerCall<byte[], byte[]> call, @Nullable String token) {
+    Reply(ServerCall<byte[], byte[]> call, @Nullable String token, Metrics metrics) {
+        this.metrics = metrics;
         this.call = call;
         this.token = token;
         call.setOnReadyThreshold(BACKLOG_BYTES);
@@ -53,6 +57,16 @@ final class Reply {
             wait();
         }
         return !ended;
+    }
+
+    /** Sends it once the client has read the earlier ones. */
+    void sendInTurn(byte[] message) throws InterruptedIOException {
+        try {
+            awaitReader();
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+        }
+        send(message);
     }
 
     synchronized void send(byte[] message) {
@@ -69,6 +83,7 @@ final class Reply {
             if (ending.isOk()) {
                 begin();
             }
+            metrics.noteCall(ending.code(), System.nanoTime() - beganAtNanos);
             call.close(ending.status(), ending.trailers(mayChangeRows));
         }
     }

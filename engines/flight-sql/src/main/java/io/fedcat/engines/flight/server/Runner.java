@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.data.disk.Disk;
@@ -25,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,9 @@ final class Runner {
     /** The path of a Unix socket may have about 104 bytes, and this leaves room for what follows the directory. */
     private static final int MAX_SOCKET_DIRECTORY_BYTES = 90;
 
+    /** Without a call, its memory changes slowly. */
+    private static final int LOOKS_PER_IDLE_READING = 25;
+
     private final RunnerCommand command;
     private final Path directory;
     private final Path socketDirectory;
@@ -43,19 +48,18 @@ final class Runner {
     private final Optional<View> view;
     private final Process process;
     private final CompletableFuture<Ending> death = new CompletableFuture<>();
-    private final Object starting = new Object();
+    private final Clearance clearance;
     private final Queue<Link> links = new ConcurrentLinkedQueue<>();
     private final Deque<Link> freeLinks = new ConcurrentLinkedDeque<>();
 
     /** When it is to be killed, by who has asked for that. Guarded by this object's lock. */
     private final Map<Object, Long> deadlines = new HashMap<>();
 
-    /** Guarded by {@link #starting}. */
-    private boolean servesSecrets;
-
     private volatile boolean killed;
     private volatile boolean fellSilent;
-    private volatile long residentMib;
+    private volatile boolean ranOutOfTime;
+    private volatile ProcessMemory memory = ProcessMemory.NONE;
+    private volatile @Nullable Ending verdict;
 
     /** Returns as soon as the process exists. */
     Runner(RunnerCommand command) throws IOException {
@@ -75,42 +79,56 @@ final class Runner {
             throw e;
         }
         ProcessMemory.sacrificeFirst(process);
-        Thread watcher = new Thread(this::watch, "sql-runner-" + process.pid());
-        watcher.setDaemon(true);
-        watcher.start();
+        clearance = new Clearance(process.pid(), command.locations());
+        startThread("sql-runner-", this::watch);
     }
 
+    /** Call it once. */
     void awaitStart() throws IOException {
-        synchronized (starting) {
-            killIn(starting, MAX_START);
-            try {
-                while (links.size() < command.limits().callsOfARunner()) {
-                    Link link = new Link(listening.accept());
-                    links.add(link);
-                    freeLinks.add(link);
-                    link.readLength();
-                    link.readEnding();
-                }
-                if (!servesSecrets) {
-                    Link link = new Link(listening.accept());
-                    servesSecrets = true;
-                    Thread thread = new Thread(() -> command.secrets().serve(link), "sql-secrets-" + process.pid());
-                    thread.setDaemon(true);
-                    thread.start();
-                }
-            } catch (IOException e) {
-                kill();
-                throw new IOException("could not start a process for queries. The server's log says why", e);
+        killIn(listening, MAX_START);
+        try {
+            while (links.size() < command.limits().callsOfARunner()) {
+                Link link = new Link(listening.accept());
+                links.add(link);
+                freeLinks.add(link);
+                link.readLength();
+                link.readEnding();
             }
-            reprieve(starting);
+            Link forSecrets = new Link(listening.accept());
+            startThread("sql-secrets-", () -> command.secrets().serve(forSecrets, clearance));
+            Link forCuts = new Link(listening.accept());
+            startThread("sql-cuts-", () -> clearance.serve(forCuts, command.callers()));
+            listening.close();
+        } catch (IOException e) {
+            kill();
+            throw new IOException("could not start a process for queries. The server's log says why", e);
         }
+        reprieve(listening);
     }
 
-    /** Waits until the runner has started. Only a call that has a {@link Seat} here may take one. */
-    Link takeLink() throws IOException {
-        awaitStart();
+    Clearance clearance() {
+        return clearance;
+    }
+
+    /** Only a call that has a {@link Seat} here may take one. */
+    Link takeLink() {
         command.classes().noteInUse(directory);
         return freeLinks.removeFirst();
+    }
+
+    /** False as soon as it is to be killed. */
+    boolean isAlive() {
+        return !killed;
+    }
+
+    /** At the last reading. */
+    long residentMib() {
+        return memory.residentMib();
+    }
+
+    /** The part of that which no other process shares. */
+    long ownMib() {
+        return memory.ownMib();
     }
 
     /** For a link whose call has come to its ending. */
@@ -132,6 +150,11 @@ final class Runner {
         return fellSilent;
     }
 
+    /** Whether it was killed for one call that did not stop, so that the others are beyond suspicion. */
+    boolean ranOutOfTime() {
+        return ranOutOfTime;
+    }
+
     /** Whether earlier queries have left so much in it that the next would not get all its memory. */
     boolean hasGrown() {
         return has(command.maxIdleMib());
@@ -140,7 +163,7 @@ final class Runner {
     /** The last reading may be of its last query. */
     private boolean has(long mib) {
         try {
-            return residentMib >= mib && ProcessMemory.mibOf(process) >= mib;
+            return residentMib() >= mib && ProcessMemory.of(process).residentMib() >= mib;
         } catch (IOException ended) {
             return true;
         }
@@ -160,10 +183,22 @@ final class Runner {
         killIn(this, Duration.ZERO);
     }
 
+    /** @param why what its callers are told */
+    void killSoon(Ending why) {
+        verdict = why;
+        killSoon();
+    }
+
     /** Waits until its memory and its files are free, and returns what to tell a caller whose call it has not ended. */
     Ending kill() {
         killSoon();
         return death.join();
+    }
+
+    private void startThread(String name, Runnable work) {
+        Thread thread = new Thread(work, name + process.pid());
+        thread.setDaemon(true);
+        thread.start();
     }
 
     private void watch() {
@@ -171,6 +206,7 @@ final class Runner {
                 Status.Code.INTERNAL,
                 "the process that ran the query ended unexpectedly. Other queries are not affected");
         Heartbeat heartbeat = new Heartbeat(process);
+        long looks = 0;
         try {
             while (!process.waitFor(ProcessMemory.INTERVAL.toMillis(), MILLISECONDS) && !isDue()) {
                 if (heartbeat.hasStopped(ProcessMemory.INTERVAL)) {
@@ -178,8 +214,10 @@ final class Runner {
                     fellSilent = true;
                     break;
                 }
-                residentMib = ProcessMemory.mibOf(process);
-                if (residentMib > command.maxResidentMib()) {
+                if (freeLinks.size() < links.size() || looks++ % LOOKS_PER_IDLE_READING == 0) {
+                    memory = ProcessMemory.of(process);
+                }
+                if (residentMib() > command.maxResidentMib()) {
                     killed = true;
                     ending = tooLarge();
                     break;
@@ -200,13 +238,16 @@ final class Runner {
             try {
                 cleanUp();
             } finally {
-                death.complete(ending);
+                death.complete(requireNonNullElse(verdict, ending));
             }
         }
     }
 
     private synchronized boolean isDue() {
         if (deadlines.values().stream().anyMatch(due -> System.nanoTime() - due >= 0)) {
+            if (!killed) {
+                ranOutOfTime = true;
+            }
             killed = true;
         }
         return killed;

@@ -10,6 +10,7 @@ import io.fedcat.engines.flight.runner.Environment;
 import io.fedcat.engines.flight.runner.RunnerMain;
 import io.fedcat.engines.flight.walls.View;
 import io.fedcat.engines.flight.walls.Walls;
+import io.fedcat.stores.location.AllowedLocations;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
@@ -29,6 +30,8 @@ record RunnerCommand(
         RecordedClasses classes,
         QueryLimits limits,
         StoreSecrets secrets,
+        Callers callers,
+        AllowedLocations locations,
         Optional<Walls> walls) {
     /** What a runner may have besides its query's memory: the JVM, its heap, and the batches of a result. */
     static final long OVERHEAD_MIB = 768;

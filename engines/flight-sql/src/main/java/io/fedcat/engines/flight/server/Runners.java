@@ -1,162 +1,179 @@
 package io.fedcat.engines.flight.server;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fedcat.engines.flight.link.Request;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The server's runners: one for each slot at most, and a spare, since a start takes seconds. A runner that has served one credential
- * never serves another, so no fault in DuckDB or in Arrow can show a caller what it may not read. A credential's calls share its oldest
- * runner, so that one process compiles the code, follows the tables and checks their files for all of them.
+ * Seats each call, in the order of arrival, in a runner whose {@link Label} fits it. Calls go where their tables were read before, so that one
+ * process compiles the code, follows those tables and checks their files for all of them.
  */
 final class Runners implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Runners.class);
-    private static final Duration MAX_IDLE = Duration.ofMinutes(10);
     private static final long LOOK_AGAIN_MS = 50;
 
-    /** After calls have been in each other's way, their credential's spread over the runners that it has for this long. */
-    private static final Duration KEEP_APART = Duration.ofMinutes(1);
+    /** Each has a thread. */
+    private static final int MOST_WAITING = 2048;
 
-    /** What is remembered of a credential while it has runners. */
-    private static final class Habits {
-        Rehearsal rehearsal = Rehearsal.NONE;
-        long apartUntilNanos = System.nanoTime();
+    private static final int MOST_FAILED_STARTS = 3;
+
+    /** How long a call waits for a runner that fits it, before another is started. */
+    private static final Duration PATIENCE = Duration.ofMillis(250);
+
+    /** A principal whose call has cost a runner gets no shared one for this long. */
+    private static final Duration PROBATION = Duration.ofMinutes(10);
+
+    /** What a call needs besides a label. */
+    enum Lane {
+        /** One of the quick lane's slots. */
+        QUICK,
+        /** Nothing, since it has a slot of the long lane. */
+        LONG,
+        /** A runner to itself, with all its memory. */
+        ALONE
     }
 
-    private static final class Member {
-        final String principal;
-        final String credential;
-        final Runner runner;
-        final List<Seat> seats = new ArrayList<>();
-        boolean isRehearsing;
-        long lastCall;
+    record Census(int runners, int calls, int waiting, long usedMib, long started, long evicted) {}
 
-        /** It is killed once its calls have ended. */
-        boolean isRetired;
+    private static final class Waiter {
+        final Need need;
+        final Lane lane;
+        final long failuresBefore;
+        final long sinceNanos = System.nanoTime();
+        final CountDownLatch served = new CountDownLatch(1);
+        boolean lacksARunner;
 
-        Member(Waiter first, Runner runner) {
-            this.principal = first.principal();
-            this.credential = first.credential();
-            this.runner = runner;
+        @Nullable
+        Seat seat;
+
+        Waiter(Need need, Lane lane, long failuresBefore) {
+            this.need = need;
+            this.lane = lane;
+            this.failuresBefore = failuresBefore;
         }
 
-        boolean isIdle() {
-            return seats.isEmpty() && !isRehearsing;
+        boolean hasWaited(Duration time) {
+            return System.nanoTime() - sinceNanos > time.toNanos();
         }
     }
 
-    private record Waiter(String principal, String credential, boolean alone, Thread thread) {}
-
-    private final RunnerCommand command;
-    private final int slots;
+    private final QueryLimits limits;
     private final int crowd;
     private final StartLimit starts;
+    private final Labels labels = new Labels();
+    private final Spares spares;
+    private final Evictions evictions;
+    private final Cache<String, Boolean> onProbation =
+            Caffeine.newBuilder().expireAfterWrite(PROBATION).build();
 
     /** The oldest comes first. */
-    private final Map<Runner, Member> members = new LinkedHashMap<>();
+    private final List<Member> members = new ArrayList<>();
 
-    private final Map<String, Habits> habits = new HashMap<>();
-
-    /** Each call that waits for one of its credential's runners, in the order of arrival. */
-    private final List<Waiter> waiting = new ArrayList<>();
-
-    private @Nullable Runner spare;
-    private long calls;
+    private final Set<Waiter> waiting = new LinkedHashSet<>();
+    private final AtomicInteger calls = new AtomicInteger();
+    private int quickCalls;
+    private long started;
     private boolean closed;
 
-    Runners(RunnerCommand command, int slots, StartLimit starts) throws IOException {
+    Runners(RunnerCommand command, StartLimit starts) {
         this.starts = starts;
-        this.command = command;
-        this.slots = slots;
-        this.crowd = command.limits().threadShare().fromQueries();
-        this.spare = new Runner(command);
+        this.limits = command.limits();
+        this.crowd = limits.threadShare().fromQueries();
+        this.spares = new Spares(command, this::change);
+        this.evictions = new Evictions(limits.memoryMib(), members, spares);
     }
 
     synchronized void awaitSpare() throws IOException {
-        if (spare != null) {
-            spare.awaitStart();
-        }
+        spares.awaitFirst();
     }
 
     /**
-     * The caller must hold a slot, and then {@link #leave} the seat, whose runner may still be starting. If none of the credential's runners
-     * has room, it waits for the first that has, or for a new one that has had its {@link Rehearsal}.
+     * The caller must {@link #leave} the seat.
      *
-     * @param alone whether the call needs a runner to itself, with all its memory
      * @return nothing if the call has ended meanwhile
      */
-    synchronized Optional<Seat> take(String principal, String credential, boolean alone, BooleanSupplier hasEnded)
-            throws IOException, InterruptedException {
-        Waiter waiter = new Waiter(principal, credential, alone, Thread.currentThread());
-        waiting.add(waiter);
-        try {
-            while (!hasEnded.getAsBoolean()) {
-                if (closed) {
-                    throw new IOException("the server is stopping");
+    Optional<Seat> take(Need need, Lane lane, BooleanSupplier hasEnded) throws IOException, InterruptedException {
+        Waiter waiter = enqueue(need, lane);
+        while (!waiter.served.await(LOOK_AGAIN_MS, MILLISECONDS)) {
+            synchronized (this) {
+                boolean failed = closed
+                        || (waiter.lacksARunner && spares.failures() - waiter.failuresBefore >= MOST_FAILED_STARTS);
+                boolean isLate = !waiter.lacksARunner && waiter.hasWaited(limits.maxWait());
+                if ((failed || isLate || hasEnded.getAsBoolean()) && waiting.remove(waiter)) {
+                    if (failed) {
+                        throw new IOException(
+                                closed
+                                        ? "the server is stopping"
+                                        : "could not start a process for queries. The server's log says why");
+                    }
+                    if (isLate) {
+                        throw Admission.tooMany();
+                    }
+                    return Optional.empty();
                 }
-                List<Waiter> line = waiting.subList(0, waiting.indexOf(waiter) + 1).stream()
-                        .filter(other -> other.credential().equals(credential))
-                        .toList();
-                Optional<Member> found = choose(waiter, line.size() == 1);
-                if (found.isEmpty() && lacksARunner(waiter, line) && starts.allows(principal) && makeRoom(waiter)) {
-                    starts.count(principal);
-                    found = add(waiter);
-                }
-                if (found.isPresent()) {
-                    return Optional.of(seatIn(found.get(), alone));
-                }
-                wait(LOOK_AGAIN_MS);
             }
-            return Optional.empty();
-        } finally {
-            waiting.remove(waiter);
-            notifyAll();
         }
+        return Optional.ofNullable(waiter.seat);
     }
 
-    /** Lets no further call join this one, and waits for those that have. Returns whether it now has its runner to itself. */
+    /**
+     * Lets no further call join this one, and waits for those that have, unless others would then miss the runner. Returns whether the call now has
+     * it to itself.
+     */
     synchronized boolean keepAlone(Seat seat, Duration patience) throws InterruptedException {
-        List<Seat> seats = memberOf(seat).seats;
-        if (seat.isAlone || seat.isCramped || seats.stream().anyMatch(other -> other.isAlone)) {
+        Member member = seat.member;
+        boolean isNeeded = seat.isLong() ? member.isWantedByOthers() : member.isInDemand();
+        if (seat.isAlone || seat.isCramped || isNeeded || member.isHeldAlone()) {
             return seat.isAlone;
         }
         seat.isAlone = true;
         long deadline = System.nanoTime() + patience.toNanos();
-        while (seats.size() > 1 && deadline - System.nanoTime() > 0) {
+        while (member.seats.size() > 1 && deadline - System.nanoTime() > 0) {
             NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
-        seat.isAlone = seats.size() == 1;
-        notifyAll();
+        seat.isAlone = member.seats.size() == 1;
         return seat.isAlone;
     }
 
-    synchronized boolean areCrowded() {
-        return members.values().stream().mapToInt(member -> member.seats.size()).sum() >= crowd;
+    /** Whether the call is likely to be why a runner that others need is filling up. */
+    synchronized boolean isCrowdingOut(Seat seat) {
+        return seat.runner.residentMib() - seat.residentMibAtFirst
+                        > limits.perQuery().memoryMib() / 2
+                && !seat.isAlone
+                && seat.member.seats.indexOf(seat) == 0
+                && seat.member.isWantedByOthers();
     }
 
-    synchronized void noteSuccess(String credential, Request request, Duration took) {
-        Habits own = habitsOf(credential);
-        own.rehearsal = own.rehearsal.after(request, took);
+    /** For a call that has got a slot of the long lane. */
+    void leaveQuickLane(Seat seat) {
+        change(() -> freeQuickSlot(seat));
     }
 
-    synchronized void noteClash(String credential) {
-        habitsOf(credential).apartUntilNanos = System.nanoTime() + KEEP_APART.toNanos();
+    boolean areCrowded() {
+        return calls.get() >= crowd;
+    }
+
+    void putOnProbation(String principal) {
+        onProbation.put(principal, true);
+    }
+
+    boolean isOnProbation(String principal) {
+        return onProbation.getIfPresent(principal) != null;
     }
 
     /**
@@ -170,174 +187,137 @@ final class Runners implements AutoCloseable {
         }
     }
 
+    /** Call it many times a second. */
+    void tend() {
+        change(evictions::tend);
+    }
+
+    synchronized Census census() {
+        return new Census(members.size(), calls.get(), waiting.size(), evictions.usedMib(), started, evictions.count());
+    }
+
     @Override
     public void close() {
         List<Runner> all;
         synchronized (this) {
             closed = true;
-            all = Stream.concat(members.keySet().stream(), Stream.ofNullable(spare))
+            all = Stream.concat(members.stream().map(member -> member.runner), spares.all())
                     .toList();
         }
         all.forEach(Runner::killSoon);
         all.forEach(Runner::kill);
     }
 
+    private synchronized Waiter enqueue(Need need, Lane lane) {
+        if (waiting.size() >= MOST_WAITING) {
+            throw Admission.tooMany();
+        }
+        Waiter waiter = new Waiter(need, lane, spares.failures());
+        waiting.add(waiter);
+        dispatch();
+        return waiter;
+    }
+
     /** Returns whether the runner is to be killed. */
     private synchronized boolean vacate(Seat seat, boolean spoilt) {
-        Member member = memberOf(seat);
-        member.seats.remove(seat);
+        Member member = seat.member;
+        member.vacate(seat);
         member.isRetired |= spoilt;
+        calls.decrementAndGet();
+        freeQuickSlot(seat);
+        boolean ends = member.isIdle() && member.isRetired && members.remove(member);
         notifyAll();
-        if (member.isIdle() && member.isRetired) {
-            members.remove(member.runner);
-            return true;
-        }
-        if (member.isIdle()) {
-            member.runner.killIn(member, MAX_IDLE);
-        }
-        return false;
+        dispatch();
+        return ends;
     }
 
-    private Seat seatIn(Member member, boolean alone) {
-        Seat seat = new Seat(member.runner, alone);
-        member.seats.add(seat);
-        member.lastCall = ++calls;
-        if (member.seats.size() > 1) {
-            member.seats.forEach(each -> each.hadCompany = true);
-        }
-        return seat;
+    private void freeQuickSlot(Seat seat) {
+        quickCalls -= seat.isQuick ? 1 : 0;
+        seat.isQuick = false;
     }
 
-    /** An idle runner goes to the first in line. A call that needs one to itself leaves the oldest to the others, if it can. */
-    private Optional<Member> choose(Waiter waiter, boolean isFirst) {
-        boolean apart = System.nanoTime() - habitsOf(waiter.credential()).apartUntilNanos < 0;
-        List<Member> suitable = new ArrayList<>(membersOf(waiter.credential())
-                .filter(member -> suits(member, waiter) && (isFirst || !member.isIdle()))
-                .sorted(Comparator.comparingInt(member -> apart ? member.seats.size() : 0))
-                .toList());
-        if (waiter.alone()) {
-            Collections.reverse(suitable);
+    private synchronized void change(Runnable change) {
+        change.run();
+        dispatch();
+    }
+
+    private void dispatch() {
+        if (closed) {
+            return;
         }
-        for (Member member : suitable) {
-            member.runner.reprieve(member);
-            if (member.runner.isFit()) {
-                return Optional.of(member);
-            }
-            if (member.isIdle()) {
-                dismiss(member);
+        List<Waiter> lacking = new ArrayList<>();
+        for (Waiter waiter : List.copyOf(waiting)) {
+            if (!serve(waiter) && waiter.lacksARunner) {
+                lacking.add(waiter);
             }
         }
-        return Optional.empty();
+        Set<Scopes> unserved = new HashSet<>();
+        long startedBefore = started;
+        for (Waiter waiter : lacking) {
+            boolean stillLacks = started == startedBefore || (!serve(waiter) && waiter.lacksARunner);
+            if (stillLacks && starts.allows(waiter.need.principal()) && !addFor(waiter)) {
+                unserved.add(waiter.need.tables());
+            }
+        }
+        // One at a time, since all calls wait meanwhile.
+        if ((started > startedBefore || !unserved.isEmpty())
+                && spares.areFewFor(unserved.size())
+                && evictions.makeRoom()) {
+            spares.startOne();
+        }
     }
 
-    private boolean suits(Member member, Waiter waiter) {
-        if (member.isRehearsing || member.isRetired || !member.credential.equals(waiter.credential())) {
+    /** Seats the call if it can, and otherwise notes whether it needs a new runner. */
+    private boolean serve(Waiter waiter) {
+        boolean alone = waiter.lane == Lane.ALONE;
+        boolean lacksASlot = waiter.lane == Lane.QUICK && quickCalls >= limits.quickSlots();
+        if (lacksASlot) {
+            waiter.lacksARunner = false;
             return false;
         }
-        return waiter.alone()
-                ? member.isIdle() && !member.runner.hasGrown()
-                : member.seats.size() < command.limits().callsOfARunner()
-                        && member.seats.stream().noneMatch(seat -> seat.isAlone);
-    }
-
-    /** Whether fewer runners will be free, whatever the running calls do, than this call and those before it need. */
-    private boolean lacksARunner(Waiter waiter, List<Waiter> line) {
-        long alone = line.stream().filter(Waiter::alone).count();
-        long coming = membersOf(waiter.credential())
-                .filter(member -> member.isRehearsing || (member.isIdle() && suits(member, waiter)))
-                .count();
-        return coming < alone + (alone < line.size() ? 1 : 0);
-    }
-
-    /** Returns whether there is room for one more runner, at the cost of the principal that would have the most. If not, another credential's rehearsal has it, and must give way. */
-    private boolean makeRoom(Waiter waiter) {
-        members.values().stream()
-                .filter(member -> member.isIdle() && !suits(member, waiter))
-                .sorted(Comparator.<Member>comparingLong(member -> -runnersOf(member.principal, waiter))
-                        .thenComparingLong(member -> member.lastCall))
-                .limit(Math.max(0, members.size() + 1 - slots))
-                .toList()
-                .forEach(this::dismiss);
-        if (members.size() < slots) {
-            return true;
+        List<Member> fitting = members.stream()
+                .filter(member -> !member.isRetired && waiter.need.fits(member.label))
+                .filter(member -> !alone || !(member.isInDemand() || (member.isIdle() && member.runner.hasGrown())))
+                .toList();
+        Optional<Member> best = fitting.stream()
+                .filter(member -> alone
+                        ? member.isIdle()
+                        : member.seats.size() < limits.callsOfARunner() && !member.isHeldAlone())
+                .min(Comparator.<Member, Boolean>comparing(member -> member.isForOne != alone)
+                        .thenComparing(member -> !member.isWarm)
+                        .thenComparing(member -> !member.hasRead(waiter.need.tables()))
+                        .thenComparingLong(member -> member.width));
+        best.ifPresent(member -> seat(waiter, member));
+        boolean isAwaited = fitting.stream().anyMatch(member -> member.isWorthWaitingFor(alone));
+        boolean lacks = best.isEmpty() && (fitting.isEmpty() || (!isAwaited && waiter.hasWaited(PATIENCE)));
+        if (lacks && !waiter.lacksARunner) {
+            labels.noteUnserved(waiter.need);
         }
-        members.values().stream()
-                .filter(member -> member.isRehearsing && !member.credential.equals(waiter.credential()))
-                .findAny()
-                .ifPresent(member -> member.runner.killSoon());
-        return false;
+        waiter.lacksARunner = lacks;
+        return best.isPresent();
     }
 
-    private long runnersOf(String principal, Waiter gettingOne) {
-        return Stream.concat(
-                        members.values().stream().map(member -> member.principal), Stream.of(gettingOne.principal()))
-                .filter(principal::equals)
-                .count();
-    }
-
-    /** Returns the new runner, unless it first rehearses. */
-    private Optional<Member> add(Waiter waiter) throws IOException {
-        String credential = waiter.credential();
-        habits.keySet().removeIf(each -> membersOf(each).findAny().isEmpty());
-        Rehearsal rehearsal = habitsOf(credential).rehearsal;
-        Member member = new Member(waiter, takeSpare());
-        members.put(member.runner, member);
-        if (rehearsal.queries().isEmpty()) {
-            return Optional.of(member);
+    /** The label is chosen as late as can be, when most is known of who else needs it. */
+    private boolean addFor(Waiter waiter) {
+        if (!spares.hasOneReady()) {
+            return false;
         }
-        member.isRehearsing = true;
-        Thread thread = new Thread(() -> endRehearsal(member, rehearsal.playIn(member.runner)), "sql-rehearsal");
-        thread.setDaemon(true);
-        thread.start();
-        return Optional.empty();
+        String principal = waiter.need.principal();
+        starts.count(principal);
+        started++;
+        Member member = new Member(spares.take(), labels.choose(waiter.need), principal, waiter.lane == Lane.ALONE);
+        members.add(member);
+        seat(waiter, member);
+        return true;
     }
 
-    private void endRehearsal(Member member, boolean played) {
-        boolean usable = played && !member.runner.hasGrown();
-        if (!usable) {
-            member.runner.kill();
-        }
-        synchronized (this) {
-            member.isRehearsing = false;
-            member.runner.killIn(member, MAX_IDLE);
-            if (!usable) {
-                members.remove(member.runner);
-                // Or those that wait could have one after another fail.
-                habitsOf(member.credential).rehearsal = Rehearsal.NONE;
-            }
-            notifyAll();
-        }
-    }
-
-    private void dismiss(Member idle) {
-        members.remove(idle.runner);
-        idle.runner.killSoon();
-    }
-
-    private Stream<Member> membersOf(String credential) {
-        return members.values().stream().filter(member -> member.credential.equals(credential));
-    }
-
-    private Member memberOf(Seat seat) {
-        return requireNonNull(members.get(seat.runner));
-    }
-
-    private Habits habitsOf(String credential) {
-        return habits.computeIfAbsent(credential, none -> new Habits());
-    }
-
-    private Runner takeSpare() throws IOException {
-        if (spare != null && !spare.isFit()) {
-            spare.killSoon();
-            spare = null;
-        }
-        Runner taken = spare != null ? spare : new Runner(command);
-        try {
-            spare = new Runner(command);
-        } catch (IOException e) {
-            spare = null;
-            LOG.warn("Could not start a spare runner", e);
-        }
-        return taken;
+    /** A cold runner's calls mostly wait, and must not keep the warm ones idle. */
+    private void seat(Waiter waiter, Member member) {
+        Seat seat = member.seat(waiter.need, waiter.lane == Lane.ALONE, waiter.lane == Lane.QUICK && member.isWarm);
+        calls.incrementAndGet();
+        quickCalls += seat.isQuick ? 1 : 0;
+        waiting.remove(waiter);
+        waiter.seat = seat;
+        waiter.served.countDown();
     }
 }

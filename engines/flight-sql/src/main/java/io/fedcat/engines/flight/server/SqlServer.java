@@ -36,6 +36,7 @@ public final class SqlServer implements AutoCloseable {
     private final RecordedClasses classes;
     private final Runners runners;
     private final Callers callers;
+    private final Metrics metrics;
     private final Gateway gateway;
     private final Server grpc;
     private final String url;
@@ -62,11 +63,14 @@ public final class SqlServer implements AutoCloseable {
                         classes,
                         limits,
                         new StoreSecrets(settings, callers),
+                        callers,
+                        locations,
                         walls),
-                limits.maxQueries(),
                 catalogIsSecured ? StartLimit.forPrincipals(limits.maxQueries()) : StartLimit.none());
         strangers = new StrangerLimiter();
-        gateway = new Gateway(callers, strangers, new Admission(limits, catalogIsSecured), runners, limits.timeout());
+        metrics = new Metrics(runners, limits);
+        gateway = new Gateway(
+                callers, strangers, new Admission(limits, catalogIsSecured), runners, metrics, limits.timeout());
         try {
             // An open port means a ready server.
             runners.awaitSpare();
@@ -84,6 +88,11 @@ public final class SqlServer implements AutoCloseable {
         return url;
     }
 
+    /** Answers {@code GET /metrics} there, in plain HTTP. They hold only counts, and no name. */
+    public void serveMetrics(InetSocketAddress address) throws IOException {
+        metrics.serve(address);
+    }
+
     /** Takes no more calls, and gives the queries that are running some time to end. */
     @Override
     public void close() {
@@ -97,6 +106,7 @@ public final class SqlServer implements AutoCloseable {
     }
 
     private void closeParts() {
+        metrics.close();
         gateway.close();
         runners.close();
         copies.close();
@@ -117,7 +127,6 @@ public final class SqlServer implements AutoCloseable {
                 limits.threadShare().options(),
                 limits.callsOfARunner(),
                 limits.maxSpillMib(),
-                limits.timeout().toMillis(),
                 copies);
     }
 

@@ -1,6 +1,5 @@
 package io.fedcat.engines.flight.server;
 
-import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.link.Access;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Link;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,13 +56,14 @@ final class StoreSecrets {
     }
 
     /** Answers one runner until it ends. */
-    void serve(Link link) {
+    void serve(Link link, Clearance clearance) {
         Set<String> proven = new HashSet<>();
         try {
             while (true) {
                 Access.Wish wish = Access.Wish.readFrom(link);
                 try {
-                    grant(wish, proven).writeTo(link);
+                    grant(wish, location -> clearance.mayReach(location) || proven.contains(location), proven)
+                            .writeTo(link);
                 } catch (RuntimeException refusal) {
                     link.write(Ending.of(refusal));
                 }
@@ -72,13 +73,13 @@ final class StoreSecrets {
         }
     }
 
-    private Access grant(Access.Wish wish, Set<String> proven) {
+    private Access grant(Access.Wish wish, Predicate<String> isProven, Set<String> proven) {
         Access all = new Access(new HashMap<>(), new HashMap<>(), new HashMap<>());
         for (String location : wish.locations()) {
             Map<String, Map<String, String>> own = settings.entriesFor(new Location(location));
             Map<String, String> keys = uses(USES_AWS, new Location(location)) ? awsKeys() : Map.of();
             Map<String, String> environment = variablesOf(new Location(location));
-            if (!(own.isEmpty() && keys.isEmpty() && environment.isEmpty()) && !proven.contains(location)) {
+            if (!(own.isEmpty() && keys.isEmpty() && environment.isEmpty()) && !isProven.test(location)) {
                 requireSourceAt(location, wish);
                 proven.add(location);
             }
@@ -117,12 +118,18 @@ final class StoreSecrets {
     /** The newest cut needs no pin, for which there may be no room. Only a source that has gone since needs the query's own version. */
     private void requireSourceAt(String location, Access.Wish wish) {
         TableName name = TableName.parse(wish.table());
-        FedcatClient catalog = callers.catalogAs(wish.credential());
-        try {
-            requireSourceAt(location, name, CutSource.newest(catalog));
-        } catch (CatalogException notInTheNewest) {
-            requireSourceAt(location, name, CutSource.at(catalog, wish.version()));
+        String credential = wish.credential();
+        if (credential == null) {
+            throw ErrorCode.FORBIDDEN.exception("expected a location of %s; found another", name);
         }
+        callers.as(credential, catalog -> {
+            try {
+                requireSourceAt(location, name, CutSource.newest(catalog));
+            } catch (CatalogException notInTheNewest) {
+                requireSourceAt(location, name, CutSource.at(catalog, wish.version()));
+            }
+            return true;
+        });
     }
 
     private void requireSourceAt(String location, TableName name, CutSource cuts) {

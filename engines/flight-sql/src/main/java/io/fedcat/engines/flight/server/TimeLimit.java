@@ -31,6 +31,10 @@ final class TimeLimit {
         }
     }
 
+    synchronized Duration left() {
+        return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    }
+
     synchronized boolean isOverBy(Duration margin) {
         return !standing && System.nanoTime() - deadlineNanos > margin.toNanos();
     }

@@ -39,7 +39,6 @@ class RunnerMainIT {
                 SqlOptions.forThreads(1),
                 1,
                 1,
-                1,
                 CopySharing.Room.in(Files.createDirectory(dir.resolve("copies")), 1));
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             Path socket = dir.resolve("s");

@@ -1,15 +1,13 @@
-package io.fedcat.engines.flight.runner;
+package io.fedcat.engines.flight.listing;
 
 import io.fedcat.client.Blocking;
 import io.fedcat.engines.duckdb.Description;
-import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.TableName;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -29,20 +27,16 @@ final class Listings {
 
     private Listings() {}
 
-    static List<List<@Nullable Object>> schemas(Caller caller, CommandGetDbSchemas request) {
-        return names(
-                        caller,
-                        request.getCatalog(),
-                        request.hasDbSchemaFilterPattern() ? request.getDbSchemaFilterPattern() : "%")
-                .map(TableName::namespace)
-                .distinct()
-                .map(namespace -> row(CATALOG, namespace))
-                .toList();
+    static Stream<List<@Nullable Object>> schemas(Asker caller, CommandGetDbSchemas request) {
+        return (request.getCatalog().isEmpty() ? caller.namespaces() : Stream.<String>empty())
+                .filter(namespace ->
+                        !request.hasDbSchemaFilterPattern() || isLike(namespace, request.getDbSchemaFilterPattern()))
+                .map(namespace -> row(CATALOG, namespace));
     }
 
-    static List<List<@Nullable Object>> tables(Caller caller, CommandGetTables request) {
+    static Stream<List<@Nullable Object>> tables(Asker caller, CommandGetTables request) {
         if (request.getTableTypesCount() > 0 && !request.getTableTypesList().contains(TABLE_TYPE)) {
-            return List.of();
+            return Stream.empty();
         }
         return names(
                         caller,
@@ -54,23 +48,24 @@ final class Listings {
                         ? columnsOf(caller, name).stream()
                                 .map(columns -> row(
                                         CATALOG, name.namespace(), name.name(), TABLE_TYPE, schemaOf(columns, caller)))
-                        : Stream.of(row(CATALOG, name.namespace(), name.name(), TABLE_TYPE)))
-                .toList();
+                        : Stream.of(row(CATALOG, name.namespace(), name.name(), TABLE_TYPE)));
     }
 
-    static List<List<@Nullable Object>> primaryKeys(Caller caller, CommandGetPrimaryKeys request) {
-        List<List<@Nullable Object>> rows = new ArrayList<>();
-        ShowTables.names(caller.catalog(), caller.version())
+    static Stream<List<@Nullable Object>> primaryKeys(Asker caller, CommandGetPrimaryKeys request) {
+        return caller.tables(
+                        request.hasDbSchema()
+                                ? onlyNamespaceLike(request.getDbSchema().replace("_", "\\_"))
+                                : null)
                 .filter(name -> name.name().equals(request.getTable())
                         && (!request.hasDbSchema() || name.namespace().equals(request.getDbSchema())))
-                .forEach(name -> {
+                .flatMap(name -> {
                     List<Column> keys = columnsOf(caller, name).orElse(List.of()).stream()
                             .filter(Column::key)
                             .toList();
-                    keys.forEach(key -> rows.add(
-                            row(CATALOG, name.namespace(), name.name(), key.name(), keys.indexOf(key) + 1, null)));
+                    return keys.stream()
+                            .map(key -> row(
+                                    CATALOG, name.namespace(), name.name(), key.name(), keys.indexOf(key) + 1, null));
                 });
-        return rows;
     }
 
     static List<@Nullable Object> row(@Nullable Object... values) {
@@ -100,15 +95,21 @@ final class Listings {
         return matched[name.length()];
     }
 
-    private static Stream<TableName> names(Caller caller, String catalog, String namespacePattern) {
+    private static Stream<TableName> names(Asker caller, String catalog, String namespacePattern) {
         return catalog.isEmpty()
-                ? ShowTables.names(caller.catalog(), caller.version())
+                ? caller.tables(onlyNamespaceLike(namespacePattern))
                         .filter(name -> isLike(name.namespace(), namespacePattern))
                 : Stream.empty();
     }
 
+    /** Null if the pattern may match several. */
+    private static @Nullable String onlyNamespaceLike(String pattern) {
+        String name = pattern.replace("\\_", "_");
+        return !pattern.replace("\\_", "").contains("_") && name.matches("[A-Za-z_]\\w{0,127}") ? name : null;
+    }
+
     /** Empty if the table was dropped, or its grant removed, since it was listed. */
-    private static Optional<List<Column>> columnsOf(Caller caller, TableName name) {
+    private static Optional<List<Column>> columnsOf(Asker caller, TableName name) {
         try {
             return Optional.of(
                     Blocking.await(caller.catalog().cut(name)).table().schema().columns());
@@ -120,8 +121,9 @@ final class Listings {
         }
     }
 
-    private static ByteBuffer schemaOf(List<Column> columns, Caller caller) {
-        return ByteBuffer.wrap(ArrowTypes.schemaOf(Description.columnsOf(columns), caller.zoneBlind())
+    private static ByteBuffer schemaOf(List<Column> columns, Asker caller) {
+        return ByteBuffer.wrap(ArrowTypes.schemaOf(
+                        Description.columnsOf(columns), caller.client().zoneBlind())
                 .serializeAsMessage());
     }
 }

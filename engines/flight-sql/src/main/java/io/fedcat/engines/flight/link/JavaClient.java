@@ -1,12 +1,11 @@
-package io.fedcat.engines.flight.runner;
+package io.fedcat.engines.flight.link;
 
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
-import io.fedcat.engines.flight.link.Request;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import org.apache.arrow.flight.CallHeaders;
+import java.util.Map;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param zone that of the client's JVM; null if it has not named one
  * @param readsAnyTime whether it has said that it reads dates and times without that driver's {@code java.sql} classes
  */
-record JavaClient(
+public record JavaClient(
         boolean isOwnDriver, boolean mayBeJdbc, @Nullable ZoneId zone, boolean readsAnyTime) {
-    static JavaClient of(CallHeaders headers) {
+    public static JavaClient of(Request request) {
+        Map<String, String> headers = request.headers();
         boolean isOwnDriver = headers.containsKey(Request.DRIVER);
         return new JavaClient(
                 isOwnDriver,
@@ -31,7 +31,7 @@ record JavaClient(
     }
 
     /** Call it before a prepared statement gets parameters or changes rows. */
-    void requireSoundDriver() {
+    public void requireSoundDriver() {
         if (mayBeJdbc) {
             throw Statuses.of(
                     CallStatus.INVALID_ARGUMENT,
@@ -45,12 +45,12 @@ record JavaClient(
      * Whether the client may be that driver in a JVM outside UTC. It shifts Arrow's times and timestamps by its JVM's zone. UTC has
      * several names, such as Debian's Etc/UTC.
      */
-    boolean zoneBlind() {
+    public boolean zoneBlind() {
         return mayBeJdbc && (zone == null || !zone.normalized().equals(ZoneOffset.UTC));
     }
 
     /** The columns of a prepared statement as this client gets them. JDBC prepares every statement. */
-    Schema preparedColumns(Schema columns) {
+    public Schema preparedColumns(Schema columns) {
         if (isOwnDriver) {
             return ArrowTypes.forOwnDriver(columns);
         }
