@@ -81,10 +81,6 @@ class ArchitectureTest {
     /** Each is a package and one that it uses, which closes a cycle. Let this list only shrink. */
     private static final List<List<String>> USES_IN_CYCLES = List.of(
             List.of("harness.bench.run", "harness.bench.report"),
-            List.of("harness.queries", "harness.queries.company"),
-            List.of("harness.queries", "harness.queries.live"),
-            List.of("harness.queries", "harness.queries.scans"),
-            List.of("harness.queries", "harness.queries.tidewater"),
             List.of("harness.torture.workload", "harness.torture.workload.rows"),
             List.of("stores", "stores.core.cache"),
             List.of("stores.core", "stores"),

@@ -3,7 +3,7 @@ package io.fedcat.lab;
 import io.fedcat.cli.Fedcat;
 import io.fedcat.harness.bench.BenchCommand;
 import io.fedcat.harness.bench.GeneratorCommand;
-import io.fedcat.harness.queries.BenchQueriesCommand;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.torture.TortureCommand;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.fedcat.harness.queries.company;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.harness.queries.BenchQueriesCommand;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.model.codec.Json;
 import java.io.IOException;

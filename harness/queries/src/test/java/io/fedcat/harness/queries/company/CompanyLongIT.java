@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fedcat.harness.queries.Amount;
-import io.fedcat.harness.queries.BenchQueriesCommand;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Figure;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.model.codec.Json;

@@ -3,7 +3,7 @@ package io.fedcat.harness.queries.tidewater;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.queries.Amount;
-import io.fedcat.harness.queries.BenchQueriesCommand;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Figure;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.model.codec.Json;

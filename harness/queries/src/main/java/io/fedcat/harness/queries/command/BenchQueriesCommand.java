@@ -1,4 +1,4 @@
-package io.fedcat.harness.queries;
+package io.fedcat.harness.queries.command;
 
 import io.fedcat.harness.queries.analysts.AnalystsBenchmark;
 import io.fedcat.harness.queries.company.CompanyBenchmark;
@@ -12,7 +12,7 @@ import io.fedcat.harness.queries.tidewater.TidewaterBenchmark;
 import io.fedcat.harness.queries.tidewater.UpsertsBenchmark;
 import picocli.CommandLine.Command;
 
-/** {@code fedcat bench-queries}. Each subcommand is a {@link Benchmark}. */
+/** {@code fedcat bench-queries}. Each subcommand is a {@link io.fedcat.harness.queries.Benchmark}. */
 @Command(
         name = "bench-queries",
         description = "Time queries of a table whose writers keep running, and check every answer.",
