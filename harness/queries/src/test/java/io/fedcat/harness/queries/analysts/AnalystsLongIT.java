@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fedcat.harness.queries.Amount;
-import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.fedcat.harness.queries.scans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;

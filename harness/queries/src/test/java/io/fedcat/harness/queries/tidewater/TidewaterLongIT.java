@@ -3,9 +3,9 @@ package io.fedcat.harness.queries.tidewater;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.queries.Amount;
-import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Figure;
 import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;
