@@ -10,31 +10,38 @@ import sys
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import changes
 import psutil
 import results
 import weights
-from jobs import Job, Script, select
+from jobs import ROOT, Job, Script, select
 from results import Result
 from schedule import Schedule
 from weights import Weight
 
-BUILD = Script("build", "./mvnw --threads 1C -Dquick -DskipTests -Plong,release,ci package && .ci/fetch")
+BUILD = Script("build", "./mvnw --threads 1C -Dquick -DskipTests -Plong,release,ci package && .ci/fetch && bin/fedcat --version")
 # Only for a job that hangs. Tests have limits of their own.
 LIMIT_S = 40 * 60
 USUAL_PORT = 7400
 
 
-def run(job: Job, cores: list[int]) -> Result:
+@cache
+def thrifty_jdk() -> dict[str, str]:
+    home = subprocess.check_output([ROOT / ".ci/thrifty-jdk"], text=True).strip()
+    return {"JAVA_HOME": home, "PATH": f"{home}/bin{os.pathsep}{os.environ['PATH']}"}
+
+
+def run(job: Job, cores: list[int], is_timed: bool = False) -> Result:
+    """A timed job runs on the JDK as users have it."""
+    environment = {**os.environ, **({} if is_timed else thrifty_jdk()), "REPORTS": str(job.output)}
     shutil.rmtree(job.output, ignore_errors=True)
     job.output.mkdir(parents=True)
     contain = [sys.executable, str(Path(__file__).with_name("contain.py")), ",".join(map(str, cores)), str(LIMIT_S)]
     try:
-        printed = subprocess.check_output(
-            [*contain, str(job.output / "log"), *job.command()], cwd=job.directory, env={**os.environ, "REPORTS": str(job.output)}
-        )
+        printed = subprocess.check_output([*contain, str(job.output / "log"), *job.command()], cwd=job.directory, env=environment)
     except (OSError, subprocess.CalledProcessError) as cause:
         return Result(job, Weight(0, 0, 0), [results.Test(job.name, "starts", results.FAILED, detail=str(cause))])
     status, seconds, used, gib = map(float, printed.split())
@@ -54,7 +61,7 @@ def run_all(jobs: dict[str, Job], schedule: Schedule, began: float) -> list[Resu
     running: set[Future[Result]] = set()
     with ThreadPoolExecutor(len(jobs)) as pool:
         while len(done) < len(jobs):
-            running |= {pool.submit(run, jobs[name], cores) for name, cores in schedule.start().items()}
+            running |= {pool.submit(run, jobs[name], cores, schedule.weights[name].timed) for name, cores in schedule.start().items()}
             finished, running = wait(running, return_when=FIRST_COMPLETED)
             for future in finished:
                 done.append(announce(future.result(), began))
@@ -100,6 +107,7 @@ def main() -> int:
 
     signal.signal(signal.SIGTERM, stop)
     began = time.monotonic()
+    thrifty_jdk()
     cores = sorted(os.sched_getaffinity(0))
     done = [] if options.no_build else [announce(run(BUILD, cores), began)]
     if not any(result.failures for result in done):

@@ -86,11 +86,10 @@ class TestClass(Job):
         plugin = "failsafe" if self.is_it else "surefire"
         jars = list(target.glob("fedcat-*-SNAPSHOT.jar")) if self.is_it else []
         class_path = [target / "test-classes", *(jars or [target / "classes"]), (target / "test-class-path.txt").read_text()]
-        java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
         return [
             str(ROOT / ".ci/alone"),
             *(["env", "FEDCAT_TEST_NODES=1"] if self.is_it else []),
-            str(java),
+            *["sh", "-c", 'exec "${JAVA_HOME:+$JAVA_HOME/bin/}java" "$@"', "java"],
             "-ea",
             *self.options(plugin),
             f"-Dbasedir={self.directory}",
