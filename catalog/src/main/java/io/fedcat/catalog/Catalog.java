@@ -13,6 +13,7 @@ import io.fedcat.catalog.retention.PinnedEnds;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.Authorship;
+import io.fedcat.catalog.tables.ChangeListing;
 import io.fedcat.catalog.tables.FoundTable;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
@@ -47,7 +48,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -218,6 +218,11 @@ public final class Catalog implements CatalogView {
         return state().tables().idOf(name);
     }
 
+    /** How many of the ids so far no table has. It rises with each table that is dropped. */
+    public long endedTableIds() {
+        return state().tables().lastId() - state().tables().size();
+    }
+
     /** Visits the tables whose last change came after a version, in no useful order. Passing over the others is quick. */
     public void forEachTableChangedAfter(long version, Consumer<Table> visitor) {
         state().tables().forEachChangedAfter(version, visitor);
@@ -253,25 +258,22 @@ public final class Catalog implements CatalogView {
         return page(state().tables().onePerNamespace(after, name -> asker.has(Privilege.READ, name)), limit);
     }
 
-    /** Likewise, of those whose schema ids are above a version. It looks at every table, but only briefly. */
+    /** Likewise, of those whose schema ids are above a version. */
     public TableList tablesDefinedAfter(
             long version, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        Predicate<TableName> wanted = onPage(namespace, after, asker);
-        return page(state().tables().changedAfter(version, version, wanted, pageSize(limit) + 1).stream(), limit);
+        return changedPage(version, version, namespace, after, limit, asker);
     }
 
     /** Likewise, of those that any commit has changed since a version, and with {@link TableList#dropped}. */
     public TableList tablesChangedAfter(
             long version, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        Predicate<TableName> wanted = onPage(namespace, after, asker);
-        TableList page = page(state().tables().changedAfter(version, 0, wanted, pageSize(limit) + 1).stream(), limit);
-        return withDropped(page, namespace, asker);
+        return withDropped(changedPage(version, 0, namespace, after, limit, asker), namespace, asker);
     }
 
-    private static Predicate<TableName> onPage(@Nullable String namespace, @Nullable TableName after, Rights asker) {
-        return name -> (namespace == null || name.namespace().equals(namespace))
-                && (after == null || name.compareTo(after) > 0)
-                && asker.has(Privilege.READ, name);
+    private TableList changedPage(
+            long version, long definedAfter, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
+        ChangeListing listing = new ChangeListing(version, definedAfter, namespace, after, name -> asker.has(Privilege.READ, name));
+        return page(listing.firstOf(state().tables(), pageSize(limit) + 1), limit);
     }
 
     private TableList page(Stream<TableName> names, int limit) {

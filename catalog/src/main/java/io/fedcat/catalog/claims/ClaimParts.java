@@ -43,12 +43,12 @@ public final class ClaimParts {
 
     /** @return what the snapshot after this one may share */
     public ClaimParts write(Claims claims, long clockMs, PartWriter files, FrameWriter out) throws IOException {
-        List<Claim> all = claims.all();
         ClaimParts shared =
                 parts.stream().allMatch(files::canShare) && clockMs - writtenAtMs < Part.LONGEST_LIFE_MS ? this : NONE;
-        long kept = shared.keptOf(all);
-        long newerOrEnded = (all.size() - kept) + (shared.count - kept);
+        long kept = shared.keptOf(claims);
+        long newerOrEnded = (claims.size() - kept) + (shared.count - kept);
         if (newerOrEnded >= Math.max(LEAST_CLAIMS, kept / 8)) {
+            List<Claim> all = claims.all();
             List<Part> written = new ArrayList<>();
             for (int first = 0; first < all.size(); first += CLAIMS_IN_PART) {
                 written.add(files.write(
@@ -58,28 +58,30 @@ public final class ClaimParts {
             }
             shared = new ClaimParts(written, claims.lastToken(), all.size(), clockMs);
         }
-        shared.writeMain(claims.lastToken(), all, clockMs, out);
+        shared.writeMain(claims, clockMs, out);
         return shared;
     }
 
-    private long keptOf(List<Claim> all) {
-        return all.stream().filter(claim -> claim.token() <= lastToken).count();
+    private long keptOf(Claims claims) throws IOException {
+        long[] kept = {0};
+        claims.forEachExpiry((token, expiresAtMs) -> kept[0] += token <= lastToken ? 1 : 0);
+        return kept[0];
     }
 
-    private void writeMain(long newestToken, List<Claim> all, long clockMs, FrameWriter out) throws IOException {
+    private void writeMain(Claims claims, long clockMs, FrameWriter out) throws IOException {
         out.item()
-                .number(newestToken)
+                .number(claims.lastToken())
                 .number(lastToken)
                 .number(writtenAtMs)
                 .list(parts, (item, part) -> part.write(item));
         List<Claim> newer = new ArrayList<>();
-        for (Claim claim : all) {
-            if (claim.token() > lastToken) {
-                newer.add(claim);
+        claims.forEachExpiry((token, expiresAtMs) -> {
+            if (token > lastToken) {
+                newer.add(claims.live(token));
             } else {
-                out.item().number(lastToken - claim.token() + 1).number(claim.expiresAtMs() - clockMs);
+                out.item().number(lastToken - token + 1).number(expiresAtMs - clockMs);
             }
-        }
+        });
         out.item().number(0);
         out.items(newer, Values::writeClaim);
     }

@@ -2,6 +2,7 @@ package io.fedcat.catalog.claims;
 
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.MemorySum;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,14 +29,14 @@ final class ClaimTree {
     /**
      * @param ways nodes, or claims at the lowest level
      * @param dueMs for a claim its expiry, and for a node a time before which none of its claims expires
-     * @param sums for a claim, the checksum of it and its expiry
+     * @param sums for a claim, the checksum of its expiry, and above that its own
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Node(@Nullable Object[] ways, long[] dueMs, int[] sums) {
+    private record Node(@Nullable Object[] ways, long[] dueMs, long[] sums) {
         static Node empty() {
             long[] dueMs = new long[WAYS];
             Arrays.fill(dueMs, NEVER);
-            return new Node(new Object[WAYS], dueMs, new int[WAYS]);
+            return new Node(new Object[WAYS], dueMs, new long[WAYS]);
         }
 
         Node copy() {
@@ -143,6 +144,24 @@ final class ClaimTree {
         visit(root, visitor);
     }
 
+    /** Likewise, but it reads no claim, which makes it ten times quicker. */
+    void forEachExpiry(Claims.ExpiryVisitor visitor) throws IOException {
+        visitExpiries(root, rootShift, 0, visitor);
+    }
+
+    private static void visitExpiries(Node node, int shift, long firstToken, Claims.ExpiryVisitor visitor) throws IOException {
+        for (int way = 0; way < WAYS; way++) {
+            Object next = node.ways[way];
+            long token = firstToken + ((long) way << shift);
+            if (next != null && shift > 0) {
+                visitExpiries((Node) next, shift - BITS, token, visitor);
+            } else if (next != null) {
+                MemorySum.require(Integer.toUnsignedLong((int) node.sums[way]), sumOf(node.dueMs[way]), "a claim");
+                visitor.visit(token, node.dueMs[way]);
+            }
+        }
+    }
+
     private boolean reaches(long token) {
         return token >= 0 && token >>> rootShift < WAYS;
     }
@@ -172,17 +191,21 @@ final class ClaimTree {
         if (shift > 0) {
             return changed;
         }
-        int[] sums = shared ? changed.sums.clone() : changed.sums;
+        long[] sums = shared ? changed.sums.clone() : changed.sums;
         sums[way] = sumOf(claim, changed.dueMs[way]);
         return new Node(changed.ways, changed.dueMs, sums);
     }
 
-    private static int sumOf(Claim claim, long expiresAtMs) {
+    private static long sumOf(Claim claim, long expiresAtMs) {
         long sum = MemorySum.add(claim.token() ^ claim.ttlMs(), claim.lanes().hashCode());
         sum = MemorySum.add(
                 MemorySum.add(sum, claim.table().namespace()), claim.table().name());
         sum = MemorySum.add(MemorySum.add(MemorySum.add(sum, claim.source()), claim.holder()), claim.principal());
-        return Long.hashCode(sum ^ expiresAtMs);
+        return (long) Long.hashCode(sum) << Integer.SIZE | sumOf(expiresAtMs);
+    }
+
+    private static long sumOf(long expiresAtMs) {
+        return Integer.toUnsignedLong(Long.hashCode(expiresAtMs));
     }
 
     private static Node without(Node node, int shift, long token) {
@@ -203,7 +226,7 @@ final class ClaimTree {
             }
             if (node.ways[way] instanceof Claim claim) {
                 changed.dueMs[way] = clockMs + claim.ttlMs();
-                changed.sums[way] ^= Long.hashCode(node.dueMs[way] ^ changed.dueMs[way]);
+                changed.sums[way] ^= sumOf(node.dueMs[way] ^ changed.dueMs[way]);
             } else if (node.ways[way] instanceof Node below) {
                 changed.ways[way] = renewedBelow(below, shift - BITS, tokens, first, next, clockMs);
             }

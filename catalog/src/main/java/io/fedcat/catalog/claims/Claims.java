@@ -76,6 +76,15 @@ public final class Claims {
         return all;
     }
 
+    interface ExpiryVisitor {
+        void visit(long token, long expiresAtMs) throws IOException;
+    }
+
+    /** In the order of {@link #all}. */
+    void forEachExpiry(ExpiryVisitor visitor) throws IOException {
+        byToken.forEachExpiry(visitor);
+    }
+
     /** In the order of their tokens. */
     public List<Claim> on(TableName table) {
         return byLane.tokensOn(table).stream().map(this::live).toList();

@@ -2,8 +2,10 @@ package io.fedcat.catalog.collections;
 
 import io.fedcat.model.codec.MemorySum;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -16,23 +18,45 @@ public final class HashTrie<K extends Comparable<K>, V> {
     private static final int BITS = 4;
     private static final int WAYS = 1 << BITS;
 
-    /** After its ways, a branch has the mark of the {@link Editor} that may still change it, if any. */
+    /** After its ways, a branch has the {@link Mark} of its last change. */
     private static final int MARK = WAYS;
 
     /** Absent, a branch, a {@link Leaf} or a {@link Crowd}. */
     private final @Nullable Object root;
+
+    private final Mark newest;
+
+    /**
+     * When a branch was changed, by the caller's count, which never goes back. An {@link Editor} may still change those with its own.
+     */
+    private static final class Mark {
+        private final long time;
+        private final long inverse;
+
+        Mark(long time) {
+            this.time = time;
+            this.inverse = ~time;
+        }
+
+        /** A flipped bit could otherwise hide changes. */
+        long time() {
+            MemorySum.require(~inverse, time, "an index");
+            return time;
+        }
+    }
 
     private record Leaf(int hash, Object key, Object value) {}
 
     /** Several keys with one hash. */
     private record Crowd<K, V>(int hash, TreePMap<K, V> entries) {}
 
-    private HashTrie(@Nullable Object root) {
+    private HashTrie(@Nullable Object root, Mark newest) {
         this.root = root;
+        this.newest = newest;
     }
 
     public static <K extends Comparable<K>, V> HashTrie<K, V> empty() {
-        return new HashTrie<>(null);
+        return new HashTrie<>(null, new Mark(0));
     }
 
     public @Nullable V get(K key) {
@@ -72,30 +96,59 @@ public final class HashTrie<K extends Comparable<K>, V> {
     }
 
     public HashTrie<K, V> plus(K key, V value) {
-        return new HashTrie<>(put(root, 0, hashOf(key), key, value, null));
+        return new HashTrie<>(put(root, 0, hashOf(key), key, value, newest, false), newest);
+    }
+
+    /** Likewise, at a time that {@link #whilePerhapsPutAfter} can ask for. */
+    public HashTrie<K, V> plus(K key, V value, long time) {
+        Mark mark = time > newest.time() ? new Mark(time) : newest;
+        return new HashTrie<>(put(root, 0, hashOf(key), key, value, mark, false), mark);
     }
 
     public HashTrie<K, V> minus(K key) {
-        return new HashTrie<>(put(root, 0, hashOf(key), key, null, null));
+        return new HashTrie<>(put(root, 0, hashOf(key), key, null, newest, false), newest);
     }
 
     /** In an order that depends only on the keys. */
     public void forEach(BiConsumer<K, V> visitor) {
-        visit(root, visitor);
+        var unused = whilePerhapsPutAfter(Long.MIN_VALUE, (key, value) -> {
+            visitor.accept(key, value);
+            return true;
+        });
+    }
+
+    /**
+     * Visits in that order the entries that were put after a time, and their neighbours, for as long as the visitor says so.
+     *
+     * @return whether it visited them all
+     */
+    public boolean whilePerhapsPutAfter(long time, BiPredicate<K, V> visitor) {
+        return visit(root, time, visitor);
+    }
+
+    /** The order of {@link #forEach}. */
+    public static <K extends Comparable<K>> Comparator<K> order() {
+        return Comparator.<K>comparingLong(key -> pathOf(hashOf(key))).thenComparing(Comparator.naturalOrder());
     }
 
     /** Starts a changed copy. */
     public Editor<K, V> edit() {
-        return new Editor<>(root);
+        return edit(0);
+    }
+
+    /** Likewise, with its changes at that time. */
+    public Editor<K, V> edit(long time) {
+        return new Editor<>(root, Math.max(time, newest.time()));
     }
 
     /** Copies each branch only the first time that it changes. One thread uses it. */
     public static final class Editor<K extends Comparable<K>, V> {
-        private Object mark = new Object();
+        private Mark mark;
         private @Nullable Object root;
 
-        private Editor(@Nullable Object root) {
+        private Editor(@Nullable Object root, long time) {
             this.root = root;
+            this.mark = new Mark(time);
         }
 
         public @Nullable V get(K key) {
@@ -104,13 +157,14 @@ public final class HashTrie<K extends Comparable<K>, V> {
 
         /** @param value null to remove the key */
         public void set(K key, @Nullable V value) {
-            root = put(root, 0, hashOf(key), key, value, mark);
+            root = put(root, 0, hashOf(key), key, value, mark, true);
         }
 
         /** Later changes do not touch the result. */
         public HashTrie<K, V> build() {
-            mark = new Object();
-            return new HashTrie<>(root);
+            HashTrie<K, V> built = new HashTrie<>(root, mark);
+            mark = new Mark(mark.time());
+            return built;
         }
     }
 
@@ -147,13 +201,13 @@ public final class HashTrie<K extends Comparable<K>, V> {
     }
 
     private static <K extends Comparable<K>, V> @Nullable Object put(
-            @Nullable Object node, int shift, int hash, K key, @Nullable V value, @Nullable Object mark) {
+            @Nullable Object node, int shift, int hash, K key, @Nullable V value, Mark mark, boolean editing) {
         if (node == null) {
             return value == null ? null : new Leaf(hash, key, value);
         }
         @Nullable Object[] branch;
         if (node instanceof Object[] shared) {
-            branch = mark != null && shared[MARK] == mark ? shared : shared.clone();
+            branch = editing && shared[MARK] == mark ? shared : shared.clone();
         } else {
             int other = node instanceof Leaf leaf && leaf.hash == hash ? hash : checkedHashOf(node);
             if (other == hash) {
@@ -166,7 +220,7 @@ public final class HashTrie<K extends Comparable<K>, V> {
         }
         int way = (hash >>> shift) & (WAYS - 1);
         branch[MARK] = mark;
-        branch[way] = put(branch[way], shift + BITS, hash, key, value, mark);
+        branch[way] = put(branch[way], shift + BITS, hash, key, value, mark, editing);
         return value == null ? shrunk(branch) : branch;
     }
 
@@ -197,16 +251,25 @@ public final class HashTrie<K extends Comparable<K>, V> {
         return only;
     }
 
-    private static <K, V> void visit(@Nullable Object node, BiConsumer<K, V> visitor) {
+    private static <K, V> boolean visit(@Nullable Object node, long after, BiPredicate<K, V> visitor) {
         if (node instanceof Leaf leaf) {
-            visitor.accept((K) leaf.key, (V) leaf.value);
-        } else if (node instanceof Object[] branch) {
-            for (int way = 0; way < WAYS; way++) {
-                visit(branch[way], visitor);
-            }
-        } else if (node != null) {
-            ((Crowd<K, V>) node).entries.forEach(visitor);
+            return visitor.test((K) leaf.key, (V) leaf.value);
+        } else if (node instanceof Crowd<?, ?> crowd) {
+            return ((Crowd<K, V>) crowd).entries.entrySet().stream().allMatch(entry -> visitor.test(entry.getKey(), entry.getValue()));
         }
+        boolean goesOn = true;
+        if (node instanceof Object[] branch && (after == Long.MIN_VALUE || ((Mark) branch[MARK]).time() > after)) {
+            for (int way = 0; goesOn && way < WAYS; way++) {
+                goesOn = visit(branch[way], after, visitor);
+            }
+        }
+        return goesOn;
+    }
+
+    /** The ways from the root, as one number that has the first highest. */
+    private static long pathOf(int hash) {
+        int bytes = Integer.reverseBytes(hash);
+        return Integer.toUnsignedLong((bytes & 0x0F0F0F0F) << BITS | ((bytes >>> BITS) & 0x0F0F0F0F));
     }
 
     /** Multiplying spreads keys that differ little, such as numbered names. */

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
@@ -32,7 +33,7 @@ record LiveTables(
 
     /** @param runner as {@link io.fedcat.catalog.CatalogSnapshot#read} takes it */
     static LiveTables of(List<KeptTable> tables, Consumer<List<Runnable>> runner) {
-        HashTrie.Editor<TableName, KeptTable> byName = NONE.byName.edit();
+        HashTrie.Editor<TableName, KeptTable> byName = NONE.byName.edit(tables.stream().mapToLong(KeptTable::changedAt).max().orElse(0));
         Task<TreePSet<TableName>> names = new Task<>(
                 () -> InOrder.treeOf(tables.stream().map(KeptTable::name).toList(), Comparator.naturalOrder()));
         Task<LogUsers> logUsers = new Task<>(() -> LogUsers.of(tables));
@@ -54,6 +55,19 @@ record LiveTables(
         return found;
     }
 
+    /** In the order of the trie. It costs about what has changed. */
+    void forEachChangedAfter(long version, Consumer<KeptTable> visitor) {
+        var unused = whileChangedAfter(version, table -> {
+            visitor.accept(table);
+            return true;
+        });
+    }
+
+    /** Likewise, for as long as the visitor says so. Returns whether it visited all. */
+    boolean whileChangedAfter(long version, Predicate<KeptTable> visitor) {
+        return byName.whilePerhapsPutAfter(version, (name, table) -> table.changedAt() <= version || visitor.test(table));
+    }
+
     /** Either is null if the table did not exist. */
     LiveTables changed(TableName name, @Nullable TableState before, @Nullable TableState after, FormatLevel level) {
         LogUsers users =
@@ -62,16 +76,16 @@ record LiveTables(
             return new LiveTables(byName.minus(name), names.minus(name), users, sweptTo);
         } else if (before == null) {
             return new LiveTables(
-                    byName.plus(name, PackedTable.ifSmall(after, level)), names.plus(name), users, sweptTo);
+                    byName.plus(name, PackedTable.ifSmall(after, level), after.table().changedAt()), names.plus(name), users, sweptTo);
         }
         KeptTable kept = get(name).beforePublishes() instanceof PackedTable packed
                 ? packed.followedBy(after, level)
                 : new UnpackedTable(after);
-        return new LiveTables(byName.plus(name, kept), names, users, sweptTo);
+        return new LiveTables(byName.plus(name, kept, kept.changedAt()), names, users, sweptTo);
     }
 
     LiveTables with(PublishedTable table) {
-        return new LiveTables(byName.plus(table.name(), table), names, logUsers, sweptTo);
+        return new LiveTables(byName.plus(table.name(), table, table.changedAt()), names, logUsers, sweptTo);
     }
 
     /** Looks at the next few tables, and packs those that have not changed since that version. It moves the others out of {@link Slabs}. */

@@ -1,5 +1,7 @@
 package io.fedcat.catalog.tables;
 
+import io.fedcat.catalog.collections.HashTrie;
+import io.fedcat.catalog.collections.Intact;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Part;
@@ -8,6 +10,7 @@ import io.fedcat.catalog.snapshot.PartWriter;
 import io.fedcat.catalog.snapshot.Reading;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that hold a snapshot's tables. They lie in layers, each with the tables that were defined since the layer before, as
@@ -27,7 +32,7 @@ import java.util.stream.IntStream;
  * and of the other changed tables all but their definitions.
  */
 public final class TableParts {
-    public static final TableParts NONE = new TableParts(List.of(), new long[0], 0, 0, 0);
+    public static final TableParts NONE = new TableParts(List.of(), new long[0], 0, 0, 0, null);
 
     /** Parts are loaded side by side, and a download that breaks keeps those that it has. */
     private static final int TABLES_IN_PART = 32_768;
@@ -54,8 +59,12 @@ public final class TableParts {
     /** What else main files have repeated. Once that is as much as all the layers, those are written anew. */
     private final long repeatedBytes;
 
+    /** The tables that the last main file had, if this process wrote it. The next has those, and the ones that have changed since. */
+    private final @Nullable List<TableName> inLastMain;
+
     private TableParts(
-            List<Layer> layers, long[] ids, long lastSnapshotVersion, long definedBytes, long repeatedBytes) {
+            List<Layer> layers, long[] ids, long lastSnapshotVersion, long definedBytes, long repeatedBytes, @Nullable List<TableName> inLastMain) {
+        this.inLastMain = inLastMain;
         this.layers = layers;
         this.ids = ids;
         this.lastSnapshotVersion = lastSnapshotVersion;
@@ -112,17 +121,31 @@ public final class TableParts {
         List<KeptTable> updated = new ArrayList<>();
         long[] versions = layers.stream().mapToLong(Layer::version).toArray();
         long lastId = ids.length == 0 ? 0 : ids[ids.length - 1];
-        int[] left = {0};
-        tables.live().byName().forEach((name, table) -> {
-            left[0] += table.id() <= lastId ? 1 : 0;
+        int left = tables.size();
+        for (KeptTable table : perhapsChangedIn(tables.live())) {
+            left -= table.id() > lastId ? 1 : 0;
             int layer = layerOf(table, versions);
             if (layer == versions.length) {
                 defined.add(table);
             } else if (table.changedAt() > versions[layer]) {
                 updated.add(table);
             }
-        });
-        return new Changes(left[0] == ids.length ? List.of() : idsMissingIn(tables), defined, updated);
+        }
+        return new Changes(left == ids.length ? List.of() : idsMissingIn(tables), defined, updated);
+    }
+
+    /** All that no layer has as they are, and perhaps others, in the order of the trie. */
+    private List<KeptTable> perhapsChangedIn(LiveTables live) {
+        List<KeptTable> found = new ArrayList<>();
+        if (inLastMain == null) {
+            live.byName().forEach((name, table) -> found.add(table));
+            return found;
+        }
+        found.addAll(live.byName().getAll(inLastMain.stream().map(Intact::key).toList()));
+        found.removeIf(table -> table.changedAt() > lastSnapshotVersion);
+        live.forEachChangedAfter(lastSnapshotVersion, found::add);
+        found.sort(Comparator.comparing(KeptTable::name, HashTrie.order()));
+        return found;
     }
 
     /** The first that was written under the table's schema, or their number if none was. */
@@ -153,7 +176,7 @@ public final class TableParts {
         }
         long after = kept.isEmpty() ? 0 : kept.get(kept.size() - 1).version;
         List<KeptTable> own = new ArrayList<>();
-        tables.live().byName().forEach((name, table) -> {
+        tables.live().forEachChangedAfter(after, table -> {
             if (table.schemaId() > after) {
                 own.add(table);
             }
@@ -172,7 +195,7 @@ public final class TableParts {
                     parts,
                     own.stream().mapToLong(KeptTable::id).toArray()));
         }
-        return new TableParts(kept, idsIn(kept), lastSnapshotVersion, 0, after == 0 ? 0 : repeatedBytes);
+        return new TableParts(kept, idsIn(kept), lastSnapshotVersion, 0, after == 0 ? 0 : repeatedBytes, inLastMain);
     }
 
     private TableParts writeMain(Tables tables, Changes changes, long version, FrameWriter out) throws IOException {
@@ -196,7 +219,8 @@ public final class TableParts {
             repeated += table.changedAt() <= lastSnapshotVersion ? scratch.size() : 0;
         }
         out.item().number(version).number(defined).number(repeated);
-        return new TableParts(layers, ids, version, defined, repeated);
+        List<TableName> names = Stream.concat(changes.defined.stream(), changes.updated.stream()).map(KeptTable::name).toList();
+        return new TableParts(layers, ids, version, defined, repeated, names);
     }
 
     public record Loaded(Tables tables, TableParts parts) {}
@@ -213,7 +237,7 @@ public final class TableParts {
         Map<Long, TableUpdate> updates = new HashMap<>();
         in.items(TableUpdate::read).forEach(update -> updates.put(update.id(), update));
         ByteReader tail = in.item();
-        TableParts listed = new TableParts(named, new long[0], tail.number(), tail.number(), tail.number());
+        TableParts listed = new TableParts(named, new long[0], tail.number(), tail.number(), tail.number(), null);
         return new Reading<>(() -> listed.load(others, gone, defined, updates, files));
     }
 
@@ -250,6 +274,6 @@ public final class TableParts {
         live.addAll(defined);
         return new Loaded(
                 others.with(LiveTables.of(live, files.runner())),
-                new TableParts(loaded, idsIn(loaded), lastSnapshotVersion, definedBytes, repeatedBytes));
+                new TableParts(loaded, idsIn(loaded), lastSnapshotVersion, definedBytes, repeatedBytes, null));
     }
 }

@@ -17,11 +17,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -159,26 +156,7 @@ public final class Tables {
 
     /** Visits the tables whose last change came after a version, in no useful order. It unpacks no other. */
     public void forEachChangedAfter(long version, Consumer<Table> visitor) {
-        live.byName().forEach((name, table) -> {
-            if (table.changedAt() > version) {
-                visitor.accept(table.table());
-            }
-        });
-    }
-
-    /** The first of the wanted tables that changed after one version, and whose schema ids are above another. It unpacks none. */
-    public SortedSet<TableName> changedAfter(long version, long definedAfter, Predicate<TableName> wanted, int most) {
-        NavigableSet<TableName> first = new TreeSet<>();
-        live.byName().forEach((name, table) -> {
-            if (table.changedAt() > version
-                    && table.schemaId() > definedAfter
-                    && wanted.test(Intact.key(name))
-                    && first.add(name)
-                    && first.size() > most) {
-                first.pollLast();
-            }
-        });
-        return first;
+        live.forEachChangedAfter(version, table -> visitor.accept(table.table()));
     }
 
     public List<TableName> unpackedNames() {

@@ -1,6 +1,5 @@
 package io.fedcat.server.monitor;
 
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -11,14 +10,5 @@ import java.util.List;
 public record HandOffBacklog(double positions, List<SourceLag> worst) {
     static final HandOffBacklog NONE = new HandOffBacklog(0, List.of());
 
-    private static final int MAX_NAMED = 10;
-
-    static HandOffBacklog of(List<SourceLag> sources) {
-        return new HandOffBacklog(
-                sources.stream().mapToDouble(SourceLag::positions).sum(),
-                sources.stream()
-                        .sorted(Comparator.comparingLong(SourceLag::earliestMs))
-                        .limit(MAX_NAMED)
-                        .toList());
-    }
+    static final int MAX_NAMED = 10;
 }

@@ -2,8 +2,6 @@ package io.fedcat.server.monitor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.collectingAndThen;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.fedcat.catalog.Catalog;
@@ -11,11 +9,10 @@ import io.fedcat.model.report.Activity;
 import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.model.table.TableName;
+import io.fedcat.server.monitor.SeenTables.Seen;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
@@ -35,15 +32,12 @@ public final class HandOffLags {
     /** So that many tables are looked at less often, rather than at more cost. */
     private static final int REST_PER_WORK = 200;
 
-    private record Seen(TableName name, List<SourceLag> sources) {}
-
-    /** By the table's id, since a name can come back. */
-    private final Map<Long, Seen> tables = new ConcurrentHashMap<>();
-
+    private final SeenTables tables = new SeenTables();
     private volatile Map<SourceKind, HandOffBacklog> arrears = Map.of();
 
     private @Nullable CatalogTag lookedAtTag;
     private long lookedAtVersion;
+    private long endedIdsAtLook;
 
     /** @param afterEach runs after each look, and shares its pacing */
     void watch(Supplier<Catalog> catalog, BiConsumer<Catalog, Pace> afterEach, BooleanSupplier behind) {
@@ -64,7 +58,7 @@ public final class HandOffLags {
             return List.of();
         }
         return (seen == null ? see(table, null, nowMs) : seen)
-                .sources.stream()
+                .sources().stream()
                         .map(lag -> new Activity.Lag(lag.source(), lag.lagMs(nowMs)))
                         .toList();
     }
@@ -80,27 +74,32 @@ public final class HandOffLags {
         return arrears.getOrDefault(kind, HandOffBacklog.NONE);
     }
 
-    private void look(Catalog catalog, Pace pace) {
+    void look(Catalog catalog, Pace pace) {
         long nowMs = catalog.clock().clockMs();
         // A founder of a restored cluster may take over another's catalog, whose versions are not its own.
-        catalog.forEachTableChangedAfter(catalog.tag().equals(lookedAtTag) ? lookedAtVersion : 0, table -> {
+        boolean same = catalog.tag().equals(lookedAtTag);
+        if (!same || catalog.endedTableIds() != endedIdsAtLook) {
+            tables.removeIf(seen -> {
+                pace.step();
+                return catalog.idOf(seen.name()) != seen.id();
+            });
+        }
+        catalog.forEachTableChangedAfter(same ? lookedAtVersion : 0, table -> {
             pace.step();
             Seen seen = see(table, tables.get(table.id()), nowMs);
-            // The rows of a table with one source have nowhere to go. Most tables of a large catalog hold none that
-            // wait.
-            if (table.sources().size() < 2 || seen.sources.stream().allMatch(lag -> lag.positions() == 0)) {
+            // The rows of a table with one source have nowhere to go.
+            if (table.sources().size() < 2 || seen.sources().stream().allMatch(lag -> lag.positions() == 0)) {
                 tables.remove(table.id());
             } else {
-                tables.put(table.id(), seen);
+                tables.put(seen);
             }
         });
         lookedAtTag = catalog.tag();
         lookedAtVersion = catalog.version();
-        tables.entrySet().removeIf(each -> catalog.idOf(each.getValue().name) != each.getKey());
-        arrears = tables.values().stream()
-                .flatMap(seen -> seen.sources.stream())
-                .filter(lag -> lag.positions() > 0)
-                .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), HandOffBacklog::of)));
+        endedIdsAtLook = catalog.endedTableIds();
+        arrears = Map.of(
+                SourceKind.LOG, tables.backlogOf(SourceKind.LOG, pace),
+                SourceKind.ROWS, tables.backlogOf(SourceKind.ROWS, pace));
     }
 
     private void keepLooking(ScheduledExecutorService thread, LongSupplier look, long restNanos) {
@@ -119,13 +118,13 @@ public final class HandOffLags {
                 .filter(source -> source.kind() != SourceKind.FILES)
                 .map(source -> SourceLag.of(table.name(), source, find(before, source.name()), nowMs))
                 .toList();
-        return new Seen(table.name(), sources);
+        return new Seen(table.id(), table.name(), sources);
     }
 
     private static @Nullable SourceLag find(@Nullable Seen seen, String source) {
         return seen == null
                 ? null
-                : seen.sources.stream()
+                : seen.sources().stream()
                         .filter(lag -> lag.source().equals(source))
                         .findAny()
                         .orElse(null);

@@ -141,15 +141,11 @@ final class Generator {
 
     void obey(Message order) throws InterruptedException {
         if (order instanceof Message.Prepare) {
+            createTables();
             // Only where it must be, since on a machine that is busy with other work the compiler would never run.
             if (seats.pinned() && Ramp.isNeededFor(plan.workload().readers())) {
                 Affinity.compileWhenIdle(seats.all());
             }
-            // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
-            writers.createTables(
-                    plan.share().of(tables.size()).mapToObj(tables::get).toList(),
-                    this::connect,
-                    Math.max(1, plan.tireless() ? 2 * seats.otherThreads() / 3 : seats.otherThreads() / 2));
         } else if (order instanceof Message.Connect) {
             books.scheduleWithFixedDelay(alarmed(this::keepBooks), 0, BOOKKEEPING_MS, MILLISECONDS);
             Rehearsal.run();
@@ -174,6 +170,22 @@ final class Generator {
             finish();
         } else {
             throw new IllegalArgumentException("Expected an order; found " + order);
+        }
+    }
+
+    /** The readers' cores are free until then, and a million tables need them. */
+    private void createTables() {
+        if (seats.pinned()) {
+            Affinity.moveThisProcess(seats.all());
+        }
+        // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
+        writers.createTables(
+                plan.share().of(tables.size()).mapToObj(tables::get).toList(),
+                this::connect,
+                Math.max(1, plan.tireless() ? 2 * seats.otherThreads() / 3 : seats.otherThreads() / 2),
+                seats.readers().size());
+        if (seats.pinned()) {
+            Affinity.moveThisProcess(seats.others());
         }
     }
 

@@ -24,7 +24,7 @@ public final class ThinThread {
      * It looks at its sockets this often, and never sleeps on them. On one machine a node would otherwise pay for waking it, which no
      * remote client costs a node. The delay counts in each cut's wait.
      */
-    private static final long TURN_NANOS = 150_000;
+    private static final long TURN_NANOS = 250_000;
 
     private static final long LEAST_NAP_NANOS = 60_000;
     private static final int CONNECT_AT_ONCE = 8;

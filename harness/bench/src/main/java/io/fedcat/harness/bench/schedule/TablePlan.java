@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,8 +36,10 @@ public record TablePlan(int number, TableName name, int groupNumber, Group group
         List<TablePlan> plans = new ArrayList<>();
         for (int number = 0; number < workload.tables().size(); number++) {
             Group group = workload.tables().get(number);
+            String prefix = "bench_" + runId + "_" + number + "_";
+            List<String> namespaces = IntStream.range(0, group.namespaces()).mapToObj(i -> prefix + i).toList();
             for (int i = 0; i < group.count(); i++) {
-                String namespace = "bench_" + runId + "_" + number + "_" + (i % group.namespaces());
+                String namespace = namespaces.get(i % namespaces.size());
                 plans.add(new TablePlan(plans.size(), new TableName(namespace, "events_" + i), number, group));
             }
         }

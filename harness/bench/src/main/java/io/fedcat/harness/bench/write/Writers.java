@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writers of all the tables that one generator owns, with their records and stores. */
 public final class Writers {
-    private static final int SET_UP_AT_ONCE = 2048;
+    private static final int SET_UP_AT_ONCE = 4096;
     private static final Duration SETTLING = Duration.ofSeconds(60);
 
     private final Workshop workshop;
@@ -51,9 +51,9 @@ public final class Writers {
     }
 
     /** @param connect makes a target with so many threads */
-    public void createTables(List<TablePlan> plans, IntFunction<Target> connect, int threadsForGroup) {
+    public void createTables(List<TablePlan> plans, IntFunction<Target> connect, int threadsForGroup, int threadsForIdle) {
         List<WritingClients.Pairing> pairings =
-                WritingClients.deal(plans, connect, threadsForGroup, workshop.checker());
+                WritingClients.deal(plans, connect, threadsForGroup, threadsForIdle, workshop.checker());
         InTurn.all(pairings.size(), SET_UP_AT_ONCE, i -> {
             TablePlan plan = pairings.get(i).table();
             WritingClients.Client client = pairings.get(i).client();
