@@ -14,7 +14,7 @@
 
   <properties>
     <!-- Any image with bash, glibc and a JRE 17 or later. tar://PATH names one in a file. -->
-    <image.base>eclipse-temurin:17-jre</image.base>
+    <image.base>eclipse-temurin:25-jre</image.base>
     <image.name>fedcat:${project.version}</image.name>
     <helm.version>0.0.21</helm.version>
     <!-- Helm is a native library, and its other platforms are darwin-arm64, darwin-amd64, linux-arm64 and windows-amd64. -->

@@ -65,7 +65,8 @@ voters:
   # waiting for all the others; the time saved was not measured. It is off because the restricted Pod Security Standard
   # forbids host paths. Turn it on where they are allowed. See journal/decisions/kubernetes.md.
   witnessHostPath: ""
-  javaOptions: -XX:MaxRAMPercentage=60
+  # The pod has its memory to itself, so the heap is touched at the start, and no cut waits for a fresh page.
+  javaOptions: -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=60 -XX:+AlwaysPreTouch
   resources:
     requests: {cpu: "2", memory: 4Gi}
     limits: {memory: 4Gi}
@@ -74,7 +75,7 @@ voters:
 
 replicas:
   count: 0
-  javaOptions: -XX:MaxRAMPercentage=60
+  javaOptions: -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=60 -XX:+AlwaysPreTouch
   resources:
     requests: {cpu: "2", memory: 4Gi}
     limits: {memory: 4Gi}

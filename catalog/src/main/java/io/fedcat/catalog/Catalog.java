@@ -271,8 +271,14 @@ public final class Catalog implements CatalogView {
     }
 
     private TableList changedPage(
-            long version, long definedAfter, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        ChangeListing listing = new ChangeListing(version, definedAfter, namespace, after, name -> asker.has(Privilege.READ, name));
+            long version,
+            long definedAfter,
+            @Nullable String namespace,
+            @Nullable TableName after,
+            int limit,
+            Rights asker) {
+        ChangeListing listing =
+                new ChangeListing(version, definedAfter, namespace, after, name -> asker.has(Privilege.READ, name));
         return page(listing.firstOf(state().tables(), pageSize(limit) + 1), limit);
     }
 

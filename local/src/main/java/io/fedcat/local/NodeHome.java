@@ -118,7 +118,7 @@ record NodeHome(Path root) {
     }
 
     void writeClassPath(String entries, NodeJdk jdk) throws IOException {
-        Files.writeString(classPath(), quoted(jdk.options(readJvmOptions())) + "\n" + quoted(List.of("-cp", entries)));
+        Files.writeString(classPath(), quoted(jdk.options()) + "\n" + quoted(List.of("-cp", entries)));
     }
 
     String logTail() {

@@ -3,6 +3,7 @@ package io.fedcat.local;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -14,9 +15,8 @@ public record NodeJdk(Path home) {
     public static final String HOME_VARIABLE = "FEDCAT_NODE_JAVA_HOME";
 
     private static final Path OWN = Path.of(System.getProperty("java.home"));
-    private static final int FIRST_WITH_GOOD_ZGC = 25;
+    private static final int FIRST_WITH_COMPACT_HEADERS = 25;
     private static final Pattern FEATURE = Pattern.compile("(?m)^JAVA_VERSION=\"(\\d+)");
-    private static final Pattern COLLECTOR = Pattern.compile("(?m)^\"?-XX:[+-]Use[A-Za-z0-9]+GC");
 
     static NodeJdk of(Map<String, String> environment) {
         String named = environment.getOrDefault(HOME_VARIABLE, "");
@@ -27,15 +27,19 @@ public record NodeJdk(Path home) {
         return home.resolve("bin/java");
     }
 
-    /** What a node needs on this JDK beyond its file of options, whose own choice of a collector comes first. */
-    List<String> options(String optionsFile) throws IOException {
-        if (home.equals(OWN)) {
-            return Jvm.recordedClasses();
+    /** What a node needs on this JDK beyond its file of options. The launcher gives 'fedcat server' the same. */
+    List<String> options() throws IOException {
+        List<String> options = new ArrayList<>(home.equals(OWN) ? Jvm.recordedClasses() : List.of());
+        if (feature() >= FIRST_WITH_COMPACT_HEADERS) {
+            options.add("-XX:+UseCompactObjectHeaders");
         }
-        Matcher feature = FEATURE.matcher(Files.readString(home.resolve("release")));
-        boolean suitsZgc = feature.find()
-                && Integer.parseInt(feature.group(1)) >= FIRST_WITH_GOOD_ZGC
-                && !COLLECTOR.matcher(optionsFile).find();
-        return suitsZgc ? List.of("-XX:+UseZGC", "-XX:+UseCompactObjectHeaders", "-Xlog:pagesize=off") : List.of();
+        return options;
+    }
+
+    /** It is 0 if the JDK does not say. */
+    private int feature() throws IOException {
+        Path release = home.resolve("release");
+        Matcher feature = FEATURE.matcher(Files.exists(release) ? Files.readString(release) : "");
+        return feature.find() ? Integer.parseInt(feature.group(1)) : 0;
     }
 }

@@ -8,6 +8,7 @@ import io.fedcat.acceptance.support.EventLoops;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -30,6 +31,9 @@ class CrowdIT {
 
     /** So many may wait for the event loops without being taken for a flood. */
     private static final int BURST = 1000;
+
+    private static final int FEW = 40;
+    private static final int ALERT = 21;
 
     @RegisterExtension
     final Testbed testbed = new Testbed();
@@ -95,6 +99,34 @@ class CrowdIT {
                 .isNotEmpty()
                 .allSatisfy(reply -> assertThat(reply).contains(" 503 ", "retry-after: 1", "overloaded"));
         testbed.client(node).cut(events.name()).join();
+    }
+
+    /** A thousand handshakes for each loop would keep a starved node from its connected clients for many seconds. */
+    @Test
+    void withTlsNewConnectionsAreTurnedAwayOnceAFewHaveWaitedLong() throws IOException {
+        LocalCluster cluster = testbed.cluster(
+                builder -> builder.nodes(1).eventLoops(2).secured().jvmFlags(EventLoops.JVM_FLAG));
+        LocalNode node = cluster.node(0);
+        FedcatClient early = testbed.client(cluster);
+        Events events = Events.create(early, 1);
+
+        List<Socket> crowd = new ArrayList<>();
+        try (EventLoops unused = EventLoops.hold(node)) {
+            while (crowd.size() < FEW) {
+                crowd.add(newcomer(node, "/"));
+            }
+            Checks.eventually("one is turned away").until(() -> {
+                assertThat(crowd).hasSizeLessThan(BURST);
+                crowd.add(newcomer(node, "/"));
+                return crowd.get(crowd.size() - 2).getInputStream().available() > 0;
+            });
+            assertThat(crowd.get(crowd.size() - 2).getInputStream().read())
+                    .as("TLS's kind of record")
+                    .isEqualTo(ALERT);
+        }
+
+        early.cut(events.name()).join();
+        testbed.client(cluster).cut(events.name()).join();
     }
 
     private Socket newcomer(LocalNode node, String path) throws IOException {

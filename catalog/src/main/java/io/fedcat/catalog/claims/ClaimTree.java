@@ -149,7 +149,8 @@ final class ClaimTree {
         visitExpiries(root, rootShift, 0, visitor);
     }
 
-    private static void visitExpiries(Node node, int shift, long firstToken, Claims.ExpiryVisitor visitor) throws IOException {
+    private static void visitExpiries(Node node, int shift, long firstToken, Claims.ExpiryVisitor visitor)
+            throws IOException {
         for (int way = 0; way < WAYS; way++) {
             Object next = node.ways[way];
             long token = firstToken + ((long) way << shift);

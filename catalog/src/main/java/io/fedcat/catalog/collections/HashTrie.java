@@ -255,7 +255,8 @@ public final class HashTrie<K extends Comparable<K>, V> {
         if (node instanceof Leaf leaf) {
             return visitor.test((K) leaf.key, (V) leaf.value);
         } else if (node instanceof Crowd<?, ?> crowd) {
-            return ((Crowd<K, V>) crowd).entries.entrySet().stream().allMatch(entry -> visitor.test(entry.getKey(), entry.getValue()));
+            return ((Crowd<K, V>) crowd)
+                    .entries.entrySet().stream().allMatch(entry -> visitor.test(entry.getKey(), entry.getValue()));
         }
         boolean goesOn = true;
         if (node instanceof Object[] branch && (after == Long.MIN_VALUE || ((Mark) branch[MARK]).time() > after)) {

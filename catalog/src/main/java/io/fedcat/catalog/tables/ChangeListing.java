@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param after the name that the page follows
  */
 public record ChangeListing(
-        long changedAfter, long definedAfter, @Nullable String namespace, @Nullable TableName after, Predicate<TableName> wanted) {
+        long changedAfter,
+        long definedAfter,
+        @Nullable String namespace,
+        @Nullable TableName after,
+        Predicate<TableName> wanted) {
 
     /** In order. */
     public Stream<TableName> firstOf(Tables tables, int most) {
@@ -31,7 +35,8 @@ public record ChangeListing(
         });
         Stream<TableName> inOrder = foundAll
                 ? found.stream().sorted()
-                : tables.list(namespace, after).filter(name -> hasChanged(tables.live().get(name)));
+                : tables.list(namespace, after)
+                        .filter(name -> hasChanged(tables.live().get(name)));
         return inOrder.filter(wanted).limit(most);
     }
 
@@ -40,6 +45,7 @@ public record ChangeListing(
     }
 
     private boolean isOnPage(TableName name) {
-        return (namespace == null || name.namespace().equals(namespace)) && (after == null || name.compareTo(after) > 0);
+        return (namespace == null || name.namespace().equals(namespace))
+                && (after == null || name.compareTo(after) > 0);
     }
 }

@@ -33,7 +33,8 @@ record LiveTables(
 
     /** @param runner as {@link io.fedcat.catalog.CatalogSnapshot#read} takes it */
     static LiveTables of(List<KeptTable> tables, Consumer<List<Runnable>> runner) {
-        HashTrie.Editor<TableName, KeptTable> byName = NONE.byName.edit(tables.stream().mapToLong(KeptTable::changedAt).max().orElse(0));
+        HashTrie.Editor<TableName, KeptTable> byName = NONE.byName.edit(
+                tables.stream().mapToLong(KeptTable::changedAt).max().orElse(0));
         Task<TreePSet<TableName>> names = new Task<>(
                 () -> InOrder.treeOf(tables.stream().map(KeptTable::name).toList(), Comparator.naturalOrder()));
         Task<LogUsers> logUsers = new Task<>(() -> LogUsers.of(tables));
@@ -65,7 +66,8 @@ record LiveTables(
 
     /** Likewise, for as long as the visitor says so. Returns whether it visited all. */
     boolean whileChangedAfter(long version, Predicate<KeptTable> visitor) {
-        return byName.whilePerhapsPutAfter(version, (name, table) -> table.changedAt() <= version || visitor.test(table));
+        return byName.whilePerhapsPutAfter(
+                version, (name, table) -> table.changedAt() <= version || visitor.test(table));
     }
 
     /** Either is null if the table did not exist. */
@@ -76,7 +78,13 @@ record LiveTables(
             return new LiveTables(byName.minus(name), names.minus(name), users, sweptTo);
         } else if (before == null) {
             return new LiveTables(
-                    byName.plus(name, PackedTable.ifSmall(after, level), after.table().changedAt()), names.plus(name), users, sweptTo);
+                    byName.plus(
+                            name,
+                            PackedTable.ifSmall(after, level),
+                            after.table().changedAt()),
+                    names.plus(name),
+                    users,
+                    sweptTo);
         }
         KeptTable kept = get(name).beforePublishes() instanceof PackedTable packed
                 ? packed.followedBy(after, level)

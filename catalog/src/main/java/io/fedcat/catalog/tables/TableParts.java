@@ -63,7 +63,12 @@ public final class TableParts {
     private final @Nullable List<TableName> inLastMain;
 
     private TableParts(
-            List<Layer> layers, long[] ids, long lastSnapshotVersion, long definedBytes, long repeatedBytes, @Nullable List<TableName> inLastMain) {
+            List<Layer> layers,
+            long[] ids,
+            long lastSnapshotVersion,
+            long definedBytes,
+            long repeatedBytes,
+            @Nullable List<TableName> inLastMain) {
         this.inLastMain = inLastMain;
         this.layers = layers;
         this.ids = ids;
@@ -219,7 +224,9 @@ public final class TableParts {
             repeated += table.changedAt() <= lastSnapshotVersion ? scratch.size() : 0;
         }
         out.item().number(version).number(defined).number(repeated);
-        List<TableName> names = Stream.concat(changes.defined.stream(), changes.updated.stream()).map(KeptTable::name).toList();
+        List<TableName> names = Stream.concat(changes.defined.stream(), changes.updated.stream())
+                .map(KeptTable::name)
+                .toList();
         return new TableParts(layers, ids, version, defined, repeated, names);
     }
 

@@ -53,6 +53,28 @@ class HashTrieTest {
     }
 
     /** Three keys share each hash. */
+    @Property(tries = 10)
+    void aWalkSinceATimeFindsAllThatWasPutSinceAndLittleElse(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Long> keys = random.longs(20_000).boxed().toList();
+        HashTrie.Editor<Long, Integer> loaded = HashTrie.<Long, Integer>empty().edit(1);
+        keys.forEach(key -> loaded.set(key, 1));
+        HashTrie<Long, Integer> trie = loaded.build();
+        List<Long> changed = new ArrayList<>();
+        for (int time = 2; time < 12; time++) {
+            changed.add(time % 2 == 0 ? keys.get(time) : random.nextLong());
+            trie = trie.plus(changed.get(changed.size() - 1), time, time).minus(keys.get(100 + time));
+        }
+
+        List<Long> visited = new ArrayList<>();
+        assertThat(trie.whilePerhapsPutAfter(1, (key, value) -> visited.add(key)))
+                .isTrue();
+
+        assertThat(visited).containsAll(changed).hasSizeLessThan(300).isSortedAccordingTo(HashTrie.order());
+        assertThat(trie.whilePerhapsPutAfter(11, (key, value) -> false)).isTrue();
+        assertThat(trie.whilePerhapsPutAfter(10, (key, value) -> false)).isFalse();
+    }
+
     private static long anyKey(Random random) {
         long twin = random.nextInt(3);
         return (twin << Integer.SIZE) | (random.nextInt(100) ^ twin);

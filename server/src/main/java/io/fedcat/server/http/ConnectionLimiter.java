@@ -13,7 +13,6 @@ import io.vertx.core.net.impl.ConnectionBase;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +41,15 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     /** So few, since a client that waits 100 ms connects to a second node as well. */
     private static final int MAX_NEWCOMERS_ONCE_LASTING = 32;
 
+    /**
+     * With TLS the limit is this wait too. What a handshake takes differs a hundredfold between nodes, and a loop does all that are
+     * due before it serves anybody else.
+     */
+    private static final long MAX_WAIT_FOR_TLS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** For each event loop. So many may wait however long, since a loop that has paused is not overloaded. */
+    private static final int FEW_NEWCOMERS = 8;
+
     /** A displaced stranger keeps its file until its event loop closes it, so displacing begins this part below the limit on files. */
     private static final int CLOSING_PART = 16;
 
@@ -50,12 +58,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     /** Beyond so many, a new connection needs a stranger's place. */
     private final long places;
 
-    /**
-     * Connections that were let in, and that no event loop has got to yet. A client has one cut under way, so those that are
-     * connected can only wait longer. New ones have no such bound, and would bury the others, writers included.
-     */
-    private final AtomicInteger newcomers = new AtomicInteger();
+    /** A client has one cut under way, so those that are connected can only wait longer. New ones have no such bound, and would bury them. */
+    private final Newcomers newcomers = new Newcomers();
 
+    private final int fewNewcomers;
     private final QueueLimit limit;
     private final boolean secured;
     private final ConnectionMemory memory;
@@ -68,6 +74,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         this.memory = memory;
         this.limit = new QueueLimit(
                 (long) loops * MAX_NEWCOMERS_AT_FIRST, (long) loops * MAX_NEWCOMERS_ONCE_LASTING, System.nanoTime());
+        this.fewNewcomers = loops * FEW_NEWCOMERS;
         this.secured = security != null;
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
@@ -101,7 +108,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             // It has no event loop yet, which an ordinary close needs.
             channel.unsafe().closeForcibly();
             noteTurnedAway("too many are connected. Raise the limit on open files, or add read replicas.");
-        } else if (!limit.admits(newcomers.get(), System.nanoTime())) {
+        } else if (!hasTimeForNewcomer(System.nanoTime())) {
             count(channel);
             (secured ? RejectHandler.BEFORE_HANDSHAKE : RejectHandler.withHint(limit.retryAfterMs()))
                     .give(channel, listener.channel().eventLoop());
@@ -115,16 +122,23 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private boolean hasTimeForNewcomer(long nowNanos) {
+        boolean slow = secured
+                && newcomers.count() >= fewNewcomers
+                && newcomers.longestWaitNanos(nowNanos) > MAX_WAIT_FOR_TLS_NANOS;
+        return limit.admits(slow ? Long.MAX_VALUE : newcomers.count(), nowNanos);
+    }
+
     private void letIn(ChannelHandlerContext listener, Channel channel) {
-        newcomers.incrementAndGet();
+        Runnable reached = newcomers.add(System.nanoTime());
         count(channel);
         listener.fireChannelRead(channel);
         // One that no event loop would take has been closed.
         if (channel.isOpen()) {
             memory.add(channel);
-            channel.eventLoop().execute(newcomers::decrementAndGet);
+            channel.eventLoop().execute(reached);
         } else {
-            newcomers.decrementAndGet();
+            reached.run();
         }
     }
 

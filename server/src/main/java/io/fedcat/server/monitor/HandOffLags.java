@@ -2,7 +2,6 @@ package io.fedcat.server.monitor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toList;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.report.Activity;

@@ -30,7 +30,7 @@ final class SeenTables {
     /** By bucket, what waits in it. It is null while that must be added up again. */
     private final @Nullable Sum[] sums = new Sum[1 << BUCKET_BITS];
 
-    /** Both are by the ordinal of a kind of source. */
+    /** Both are in the order of {@link #KINDS}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Sum(int bucket, double[] positions, long[] earliestMs) {}
 
@@ -75,14 +75,15 @@ final class SeenTables {
             }
         }
         List<SourceLag> worst = all.stream()
-                .sorted(Comparator.comparingLong(sum -> sum.earliestMs[kind.ordinal()]))
+                .sorted(Comparator.comparingLong(sum -> sum.earliestMs[KINDS.indexOf(kind)]))
                 .limit(HandOffBacklog.MAX_NAMED)
                 .flatMap(sum -> waitingIn(sum.bucket))
                 .filter(lag -> lag.kind() == kind)
                 .sorted(Comparator.comparingLong(SourceLag::earliestMs))
                 .limit(HandOffBacklog.MAX_NAMED)
                 .toList();
-        return new HandOffBacklog(all.stream().mapToDouble(sum -> sum.positions[kind.ordinal()]).sum(), worst);
+        return new HandOffBacklog(
+                all.stream().mapToDouble(sum -> sum.positions[KINDS.indexOf(kind)]).sum(), worst);
     }
 
     private Sum sumOf(int bucket) {
@@ -93,7 +94,7 @@ final class SeenTables {
         Sum sum = new Sum(bucket, new double[KINDS.size()], new long[KINDS.size()]);
         Arrays.fill(sum.earliestMs, Long.MAX_VALUE);
         waitingIn(bucket).forEach(lag -> {
-            int kind = lag.kind().ordinal();
+            int kind = KINDS.indexOf(lag.kind());
             sum.positions[kind] += lag.positions();
             sum.earliestMs[kind] = Math.min(sum.earliestMs[kind], lag.earliestMs());
         });

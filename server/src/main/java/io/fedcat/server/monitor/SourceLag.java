@@ -48,7 +48,7 @@ public record SourceLag(
 
     /** An empty lane takes a byte, since its start does not matter. */
     void write(ByteWriter out) {
-        out.text(source).number(kind.ordinal()).number(start.size());
+        out.text(source).number(KINDS.indexOf(kind)).number(start.size());
         out.number(Long.reverseBytes(Double.doubleToLongBits(positions)));
         for (int lane = 0; lane < start.size(); lane++) {
             boolean holds = sinceMs.get(lane) != EMPTY;

@@ -5,6 +5,7 @@ import io.fedcat.harness.bench.run.FileBudget;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.harness.bench.workload.Fault;
+import io.fedcat.harness.bench.workload.Group;
 import io.fedcat.harness.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,13 +61,13 @@ final class NodeOptions {
             names = "--node-jvm-option",
             paramLabel = "OPTION",
             description =
-                    "One more option for each node's JVM, as in --node-jvm-option=-Xmx2g. The heap is otherwise at most 5 GiB.")
+                    "One more option for each node's JVM, as in --node-jvm-option=-Xmx2g. The heap is otherwise at most 5 GiB, or 12 KiB a table.")
     List<String> jvmOptions = new ArrayList<>();
 
     @Option(
             names = "--node-java-home",
             paramLabel = "DIR",
-            description = "The JDK of fedcat's nodes. They get the collector that 'fedcat server' would choose on it.")
+            description = "The JDK of fedcat's nodes. Default: that of this command.")
     @Nullable
     Path javaHome;
 
@@ -114,6 +115,11 @@ final class NodeOptions {
         return Cores.divide(voters + Objects.requireNonNullElse(replicas, Math.max(0, needed - voters)), coresEach);
     }
 
+    private static long heapMib(Workload workload) {
+        long tables = workload.tables().stream().mapToLong(Group::count).sum();
+        return Math.max(5 << 10, 12 * tables / 1024);
+    }
+
     /** It makes the nodes' directory. */
     ClusterPlan plan(Workload workload, Cores cores, Tuning tuning) throws IOException {
         Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
@@ -122,7 +128,8 @@ final class NodeOptions {
                 cores.nodes().stream().map(cores::prefix).toList(),
                 cores.nodes().size() - voters,
                 javaHome == null ? null : javaHome.toAbsolutePath(),
-                Stream.concat(Stream.of("-Xmx5g"), jvmOptions.stream()).toList(),
+                Stream.concat(Stream.of("-Xmx" + heapMib(workload) + "m"), jvmOptions.stream())
+                        .toList(),
                 workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
                 secured,
                 backups,

@@ -58,6 +58,38 @@ class BenchIT {
         assertThat(out.toString().strip()).endsWith("0 wrong answers");
     }
 
+    @Test
+    void thinReadersOfBusyAndIdleTablesGetEveryCutThroughAKill() throws IOException {
+        Path workload = Files.writeString(dir.resolve("workload.json"), """
+                {"warmup_s": 0, "duration_s": 5, "readers": {"clients": 40, "cuts_per_s": 400, "hold": {"fraction": 0.02, "for_s": 1}},
+                 "tables": [{"count": 2, "partitions": 8},
+                            {"count": 200, "partitions": 2, "publishers": {"every_ms": 0}, "movers": {"per_table": 0}}],
+                 "schema_changes": {"per_s": 5}, "faults": [{"at_s": 2, "do": "kill", "target": "follower", "for_s": 1}]}""");
+
+        int exit = bench(workload, "--thin-readers", "--generators", "2");
+
+        assertThat(exit).as("%s", out).isZero();
+        JsonNode report = report();
+        assertThat(report.at("/cuts/failed").asInt()).isZero();
+        assertThat(report.at("/cuts_by_kind/thin/obtained").asInt())
+                .isGreaterThan(report.at("/cuts/offered").asInt() / 2);
+        assertThat(report.at("/cuts_checked").asInt())
+                .isGreaterThan(report.at("/cuts/obtained").asInt());
+    }
+
+    @Test
+    void aWrongCutOfAnIdleTableIsCaught() throws IOException {
+        Path workload = Files.writeString(dir.resolve("workload.json"), """
+                {"warmup_s": 0, "duration_s": 2, "readers": {"clients": 2, "cuts_per_s": 100},
+                 "tables": [{"count": 2}], "publishers": {"every_ms": 0}, "movers": {"per_table": 0},
+                 "correctors": {"per_s": 0}, "schema_changes": {"per_s": 0}}""");
+
+        int exit = bench(workload, "--system", "liar", "--nodes", "1");
+
+        assertThat(exit).as("%s", out).isOne();
+        assertThat(report().get("wrong_answer_examples").toString()).contains("is not the idle table");
+    }
+
     /** The second generator writes no table, so its lies can be caught only by way of the first. */
     @Test
     void aStaleCutAndAWrongBoundAreCaughtInEachGenerator() throws IOException {

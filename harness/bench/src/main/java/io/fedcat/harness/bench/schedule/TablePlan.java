@@ -37,7 +37,9 @@ public record TablePlan(int number, TableName name, int groupNumber, Group group
         for (int number = 0; number < workload.tables().size(); number++) {
             Group group = workload.tables().get(number);
             String prefix = "bench_" + runId + "_" + number + "_";
-            List<String> namespaces = IntStream.range(0, group.namespaces()).mapToObj(i -> prefix + i).toList();
+            List<String> namespaces = IntStream.range(0, group.namespaces())
+                    .mapToObj(i -> prefix + i)
+                    .toList();
             for (int i = 0; i < group.count(); i++) {
                 String namespace = namespaces.get(i % namespaces.size());
                 plans.add(new TablePlan(plans.size(), new TableName(namespace, "events_" + i), number, group));

@@ -51,7 +51,8 @@ public final class Writers {
     }
 
     /** @param connect makes a target with so many threads */
-    public void createTables(List<TablePlan> plans, IntFunction<Target> connect, int threadsForGroup, int threadsForIdle) {
+    public void createTables(
+            List<TablePlan> plans, IntFunction<Target> connect, int threadsForGroup, int threadsForIdle) {
         List<WritingClients.Pairing> pairings =
                 WritingClients.deal(plans, connect, threadsForGroup, threadsForIdle, workshop.checker());
         InTurn.all(pairings.size(), SET_UP_AT_ONCE, i -> {

@@ -49,12 +49,17 @@ final class WritingClients {
      * @param threadsForIdle for a group of idle tables, whose threads have little to do once they have made them
      */
     static List<Pairing> deal(
-            List<TablePlan> tables, IntFunction<Target> connect, int threadsForBusy, int threadsForIdle, Checker checker) {
+            List<TablePlan> tables,
+            IntFunction<Target> connect,
+            int threadsForBusy,
+            int threadsForIdle,
+            Checker checker) {
         List<Pairing> pairings = new ArrayList<>();
         for (List<TablePlan> group : tables.stream()
                 .collect(groupingBy(table -> table.groupNumber() % MAX_GROUPS_APART))
                 .values()) {
-            int threadsForGroup = group.stream().allMatch(table -> table.group().idle()) ? threadsForIdle : threadsForBusy;
+            int threadsForGroup =
+                    group.stream().allMatch(table -> table.group().idle()) ? threadsForIdle : threadsForBusy;
             double commitsPerS = group.stream()
                     .mapToDouble(
                             table -> table.group().commitsPerS() / table.group().count())
