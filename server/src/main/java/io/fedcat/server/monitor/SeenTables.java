@@ -83,7 +83,10 @@ final class SeenTables {
                 .limit(HandOffBacklog.MAX_NAMED)
                 .toList();
         return new HandOffBacklog(
-                all.stream().mapToDouble(sum -> sum.positions[KINDS.indexOf(kind)]).sum(), worst);
+                all.stream()
+                        .mapToDouble(sum -> sum.positions[KINDS.indexOf(kind)])
+                        .sum(),
+                worst);
     }
 
     private Sum sumOf(int bucket) {
