@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-engines-splits</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-iceberg</artifactId>
       <version>${project.version}</version>
     </dependency>

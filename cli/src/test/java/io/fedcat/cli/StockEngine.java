@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -21,6 +22,12 @@ abstract class StockEngine {
 
     /** Through the second, Spark stands for the engines that cannot read deletion vectors. */
     private static final List<String> SPARK_CATALOGS = List.of("fedcat", "format2");
+
+    /** Through these the front plans the scans, which only Spark 4.1 can have it do. */
+    static final List<String> PLANNED_CATALOGS = List.of("planned", "planned_format2");
+
+    private static final List<String> ALL_CATALOGS =
+            Stream.concat(SPARK_CATALOGS.stream(), PLANNED_CATALOGS.stream()).toList();
 
     /** The engine reported an error, which is not a wrong answer. */
     static final class QueryFailed extends RuntimeException {
@@ -54,8 +61,10 @@ abstract class StockEngine {
                 "-Dspark.master=local[2]",
                 "-Dspark.ui.enabled=false",
                 "-Dspark.sql.shuffle.partitions=2",
-                "-Dspark.sql.catalog.format2.header.fedcat-format-version=2"));
-        for (String name : SPARK_CATALOGS) {
+                "-Dspark.sql.catalog.format2.header.fedcat-format-version=2",
+                "-Dspark.sql.catalog.planned_format2.header.fedcat-format-version=2"));
+        PLANNED_CATALOGS.forEach(name -> options.add("-Dspark.sql.catalog.%s.header.fedcat-planning=front".formatted(name)));
+        for (String name : ALL_CATALOGS) {
             String prefix = "-Dspark.sql.catalog." + name;
             options.add(prefix + "=org.apache.iceberg.spark.SparkCatalog");
             options.add(prefix + ".type=rest");
@@ -98,7 +107,11 @@ abstract class StockEngine {
 
     /** Its names for the front, one for each way in which it reads dead rows. */
     final List<String> catalogs() {
-        return name.startsWith("iceberg-spark") ? SPARK_CATALOGS : List.of("fedcat");
+        return switch (name) {
+            case "iceberg-spark" -> ALL_CATALOGS;
+            case "iceberg-spark3" -> SPARK_CATALOGS;
+            default -> List.of("fedcat");
+        };
     }
 
     final Process process() {

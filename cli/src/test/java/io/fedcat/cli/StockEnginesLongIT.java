@@ -74,6 +74,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init") // The test begins by filling the fields.
 class StockEnginesLongIT {
     private static final String TABLE = "fedcat." + MovingTable.NAME;
+    private static final String PLANNED = "planned." + MovingTable.NAME;
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<StockEngine> engines = new ArrayList<>();
@@ -171,13 +172,20 @@ class StockEnginesLongIT {
     }
 
     private void checkEveryValue(StockEngine engine) {
+        checkEveryValue(engine, TABLE);
+        if (engine.catalogs().containsAll(StockEngine.PLANNED_CATALOGS)) {
+            checkEveryValue(engine, PLANNED);
+        }
+    }
+
+    private void checkEveryValue(StockEngine engine, String name) {
         long savedRows = table.rows();
         long savedCorrections = table.corrected();
         List<BigDecimal> answer = numbers(engine.run("""
                 SELECT count(*), sum(CASE WHEN note = 'corrected' THEN 1 ELSE 0 END),
                        count(DISTINCT id), max(id), sum(ahead), sum(behind), sum(small), sum(rough), sum(price),
                        count(DISTINCT sent), count(label)
-                FROM\s""" + TABLE));
+                FROM\s""" + name));
         long rows = answer.get(0).longValueExact();
         long ids = sumBelow(rows);
         assertThat(rows).as("the rows that %s saw", engine).isGreaterThanOrEqualTo(savedRows);
@@ -200,15 +208,26 @@ class StockEnginesLongIT {
 
     /** Engines skip files by the manifests' bounds, and Spark answers the first query from the manifests alone. */
     private void checkWhatStatisticsAnswer(StockEngine engine) {
+        checkWhatStatisticsAnswer(engine, TABLE);
+        if (engine.catalogs().containsAll(StockEngine.PLANNED_CATALOGS)) {
+            checkWhatStatisticsAnswer(engine, PLANNED);
+        } else if (engine.catalogs().size() > 1) {
+            assertThatThrownBy(() -> engine.run("SELECT count(*) FROM " + PLANNED))
+                    .as("a scan of %s, which names no snapshot", engine)
+                    .hasMessageContaining("Leave the header fedcat-planning out");
+        }
+    }
+
+    private void checkWhatStatisticsAnswer(StockEngine engine, String name) {
         long saved = table.rows();
-        List<BigDecimal> answer = numbers(engine.run("SELECT count(*), min(id), max(id), max(small) FROM " + TABLE));
+        List<BigDecimal> answer = numbers(engine.run("SELECT count(*), min(id), max(id), max(small) FROM " + name));
         long rows = answer.get(0).longValueExact();
         assertThat(rows).as("the rows that %s counted", engine).isGreaterThanOrEqualTo(saved);
         assertThat(answer).as("%s", engine).isEqualTo(numbers(rows, 0, rows - 1, MovingTable.WIDE + rows - 1));
 
         long newest = table.rows() - 1;
         assertThat(engine.run("SELECT id FROM %s WHERE small = 7 OR price = 9.25 OR small = %s ORDER BY id"
-                        .formatted(TABLE, MovingTable.WIDE + newest)))
+                        .formatted(name, MovingTable.WIDE + newest)))
                 .as("%s", engine)
                 .isEqualTo("7;9;" + newest);
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <T> the result of an export
  */
-final class ExportQueue<T> {
+final class ExportQueue<T> implements KeptTable {
     /** A table is busy after so many requests with no long pause between them. */
     static final int BUSY_AFTER = 32;
 
@@ -116,8 +116,8 @@ final class ExportQueue<T> {
         return result;
     }
 
-    /** Whether a request would wait behind exports of which none has ended for so long. */
-    synchronized boolean isStuckFor(Duration patience) {
+    @Override
+    public synchronized boolean isStuckFor(Duration patience) {
         return unfinished > 0
                 && (preparing || unfinished == MAX_UNFINISHED)
                 && nanoClock.getAsLong() - progressAtNanos > patience.toNanos();

@@ -29,6 +29,11 @@ final class Footprint {
                 + LANE_BYTES * lanes;
     }
 
+    /** A request to plan a scan, with its filter as objects. */
+    static long ofScan(int bodyBytes) {
+        return FIXED_BYTES + 16L * bodyBytes;
+    }
+
     /** What is kept between requests, which includes the schema of each manifest. */
     static long ofExports(Table table) {
         return ofRequest(table) + schemaBytes(table) * manifests(table);

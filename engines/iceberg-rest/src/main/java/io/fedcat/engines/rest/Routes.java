@@ -1,5 +1,11 @@
 package io.fedcat.engines.rest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.fedcat.engines.rest.plan.ScanRequest;
+import io.fedcat.model.table.Table;
+import java.util.function.Supplier;
+import java.util.function.LongSupplier;
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.client.PinnedCut;
@@ -42,14 +48,9 @@ final class Routes implements Handler<HttpServerRequest> {
 
     /** fedcat's names need no escapes, so a segment that has any names nothing. */
     private static final Pattern NAMESPACES =
-            Pattern.compile("/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+))?)?)?");
+            Pattern.compile("/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+)(?<plan>/plan)?)?)?)?");
 
-    private static final Pattern OLD_JAVA_CLIENT = Pattern.compile("Apache Iceberg (0|1\\.(\\d|10))\\.");
-    private static final Pattern JAVA_CLIENT = Pattern.compile("Apache Iceberg \\d");
-    private static final Pattern RECENT_PYICEBERG = Pattern.compile("PyIceberg/(0\\.\\d\\d|[1-9])");
-
-    /** The newest of Iceberg's formats that the caller reads, where its library's release would mislead. */
-    private static final String FORMAT_HEADER = "fedcat-format-version";
+    private static final int LONGEST_BODY = 1 << 20;
 
     private static final Reply CONFIG = Reply.ok(ConfigResponse.builder()
             .withEndpoints(List.of(
@@ -58,7 +59,8 @@ final class Routes implements Handler<HttpServerRequest> {
                     Endpoint.V1_NAMESPACE_EXISTS,
                     Endpoint.V1_LIST_TABLES,
                     Endpoint.V1_LOAD_TABLE,
-                    Endpoint.V1_TABLE_EXISTS))
+                    Endpoint.V1_TABLE_EXISTS,
+ Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN))
             .build());
 
     private final Callers callers;
@@ -104,24 +106,29 @@ final class Routes implements Handler<HttpServerRequest> {
         if (guardsAgainstBrowsers) {
             requireNotFromAWebPage(request);
         }
+        String path = String.valueOf(request.path());
+        Matcher names = NAMESPACES.matcher(path);
+        boolean isKnown = names.matches();
+        if (isKnown && names.group("plan") != null && request.method().equals(HttpMethod.POST)) {
+            return plan(request, TableReference.parse(names.group("namespace"), names.group("table")), account);
+        }
         boolean head = request.method().equals(HttpMethod.HEAD);
         if (!head && !request.method().equals(HttpMethod.GET)) {
             throw ErrorCode.FORBIDDEN.exception(
                     "this Iceberg catalog is read-only. Write rows to a table's log, and change tables with the fedcat command");
         }
-        String path = String.valueOf(request.path());
         if (path.equals("/v1/config")) {
             return completedFuture(CONFIG);
         }
-        Matcher names = NAMESPACES.matcher(path);
-        if (!names.matches()) {
+        if (!isKnown || names.group("plan") != null) {
             return completedFuture(
                     Reply.error(404, "NotFoundException", "expected a route that /v1/config lists; found another"));
         }
         String namespace = names.group("namespace");
         String table = names.group("table");
-        boolean allowsNegativeZero = allows(request, SnapshotExporter.NEGATIVE_ZERO_HEADER);
-        Dialect dialect = dialectOf(request);
+        boolean allowsNegativeZero = Headers.allows(request, SnapshotExporter.NEGATIVE_ZERO_HEADER);
+        Dialect dialect = Headers.dialectOf(request);
+        boolean toPlan = Headers.wantsPlans(request);
         return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> {
             if (namespace == null) {
                 return listNamespaces(caller, request.getParam("parent", ""));
@@ -130,7 +137,7 @@ final class Routes implements Handler<HttpServerRequest> {
                 TableReference reference = TableReference.parse(namespace, table);
                 return head
                         ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT)
-                        : loadTable(caller, reference, allowsNegativeZero, dialect, account);
+                        : loadTable(caller, reference, allowsNegativeZero, dialect, toPlan, account);
             }
             if (names.group("tables") != null) {
                 return listTables(caller, namespace);
@@ -139,50 +146,62 @@ final class Routes implements Handler<HttpServerRequest> {
         });
     }
 
-    /** Polars loads tables through PyIceberg. Iceberg's Java client names its release, and Spark's reader is of the same one. */
-    private static Dialect dialectOf(HttpServerRequest request) {
-        String agent = String.valueOf(request.getHeader(HttpHeaders.USER_AGENT));
-        String client = String.valueOf(request.getHeader("X-Client-Version"));
-        boolean isOldJava = OLD_JAVA_CLIENT.matcher(client).lookingAt();
-        boolean isRecent = (JAVA_CLIENT.matcher(client).lookingAt() && !isOldJava)
-                || RECENT_PYICEBERG.matcher(agent).lookingAt();
-        String format = request.getHeader(FORMAT_HEADER);
-        if (format != null && !format.matches("[23]")) {
-            throw ErrorCode.MALFORMED.exception(
-                    "expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
-        }
-        boolean isPython = agent.contains("PyIceberg");
-        Set<PyIcebergFault> allowed = Stream.of(PyIcebergFault.values())
-                .filter(fault -> isPython && allows(request, fault.header()))
-                .collect(Collectors.toUnmodifiableSet());
-        return new Dialect(
-                isPython, isOldJava, format == null ? isRecent : format.equals("3"), isPython, !isPython, allowed);
-    }
-
-    private static boolean allows(HttpServerRequest request, String header) {
-        return "allow".equalsIgnoreCase(request.getHeader(header));
-    }
-
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */
     private CompletableFuture<Reply> loadTable(
             Caller caller,
             TableReference reference,
             boolean allowsNegativeZero,
             Dialect dialect,
+ boolean toPlan,
             RequestMemory.Account account) {
         return caller.cut(reference)
                 .thenCompose(cut -> {
                     account.raiseTo(
                             Footprint.ofRequest(cut.table()), cut.table().name());
-                    return snapshots.load(
-                            cut.table(),
-                            () -> reference.version() == null ? lagPins.oldestHeld(cut, caller::hold) : Long.MAX_VALUE,
-                            () -> caller.cut(reference).thenApply(PinnedCut::table),
-                            reference.version() != null,
-                            dialect);
+                    LongSupplier held = oldestHeld(caller, reference, cut);
+                    Supplier<CompletableFuture<Table>> again = () -> caller.cut(reference).thenApply(PinnedCut::table);
+                    boolean exactly = reference.version() != null;
+                    return toPlan
+                            ? snapshots.loadToPlan(cut.table(), held, again, exactly, dialect)
+                            : snapshots
+                                    .load(cut.table(), held, again, exactly, dialect)
+                                    .thenApply(bodies ->
+                                            allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual());
                 })
-                .thenApply(bodies -> new Reply(
-                        200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));
+                .thenApply(body -> new Reply(200, body));
+    }
+
+    /** It takes a cut of its own too, which checks the grant. */
+    private CompletableFuture<Reply> plan(
+            HttpServerRequest request, TableReference reference, RequestMemory.Account account) {
+        Dialect dialect = Headers.dialectOf(request);
+        String length = String.valueOf(request.getHeader(HttpHeaders.CONTENT_LENGTH));
+        if (!length.matches("\\d{1,9}") || Integer.parseInt(length) > LONGEST_BODY) {
+            throw ErrorCode.TOO_LARGE.exception(
+                    "expected a scan with a Content-Length of at most %s; found %.20s", LONGEST_BODY, length);
+        }
+        account.raiseTo(Footprint.ofScan(Integer.parseInt(length)));
+        CompletableFuture<Buffer> body = request.body().toCompletionStage().toCompletableFuture();
+        return callers.as(
+                request.getHeader(HttpHeaders.AUTHORIZATION),
+                caller -> caller.cut(reference)
+                        .thenCombine(body, (cut, json) -> {
+                            ScanRequest scan = ScanRequest.parse(json.toString(UTF_8));
+                            return snapshots.plan(
+                                    scan,
+                                    cut.table(),
+                                    oldestHeld(caller, reference, cut),
+                                    () -> caller.cut(new TableReference(reference.name(), scan.version()))
+                                            .thenApply(PinnedCut::table),
+                                    reference.version() != null,
+                                    dialect);
+                        })
+                        .thenCompose(Function.identity())
+                        .thenApply(plan -> new Reply(200, plan)));
+    }
+
+    private LongSupplier oldestHeld(Caller caller, TableReference reference, PinnedCut cut) {
+        return () -> reference.version() == null ? lagPins.oldestHeld(cut, caller::hold) : Long.MAX_VALUE;
     }
 
     private static CompletableFuture<Reply> listNamespaces(Caller caller, String parent) {

@@ -79,15 +79,11 @@ final class ContentsFinder {
      */
     synchronized SnapshotContents find(Table table, List<Cover.Piece> written, boolean isBusy) {
         long began = System.nanoTime();
-        Source home = TableCache.homeOf(table)
-                .orElseThrow(() -> new NotExportableException(
-                        "expected %s to have a file store of its own, beside which to write its snapshots; found none. Attach a source of kind files"
-                                .formatted(table.name())));
-        IcebergStore store = open(table, home);
+        Source home = homeOf(table);
+        IcebergStore store = open(stores, table, home);
         boolean isFrugal = !isBusy && !new Location(home.location()).isLocal();
         Projection columns = Projection.all(table, home);
-        // The fields that keep each row's origin follow the columns, and are no part of the table.
-        Schema schema = new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
+        Schema schema = schemaOf(columns);
 
         List<ExportedManifest> manifests = new ArrayList<>();
         List<ServedManifest> served = new ArrayList<>();
@@ -100,7 +96,8 @@ final class ContentsFinder {
             listsOldFiles |= stored.listsOldFiles();
         }
         Map<String, String> copies = new HashMap<>();
-        manifests.addAll(copiesOf(served, store, table.schema().id(), copies));
+        Map<String, Long> copiedBytes = new HashMap<>();
+        manifests.addAll(copiesOf(served, store, table.schema().id(), copies, copiedBytes));
         Duration forFileStores = Duration.ofNanos(System.nanoTime() - began);
         QuietTail.Written tail = isFrugal ? quietTail.of(stores, table, store).orElse(null) : null;
         Cover cover = tail == null ? stores.cache(table).completeButForMisfits(table, written) : tail.cover();
@@ -125,6 +122,7 @@ final class ContentsFinder {
                 schema,
                 manifests,
                 copies,
+ copiedBytes,
                 present,
                 misfits,
                 listsOldFiles || old.listsOldFiles(),
@@ -171,9 +169,12 @@ final class ContentsFinder {
         return mostCopiedBytes / (isFollowed ? LESS_IF_FOLLOWED : 1);
     }
 
-    /** @param paths is given the path of each data file's copy */
+    /**
+     * @param paths is given the path of each data file's copy
+     * @param lengths is given the length of each of those
+     */
     private List<ExportedManifest> copiesOf(
-            List<ServedManifest> served, IcebergStore store, long schemaId, Map<String, String> paths) {
+            List<ServedManifest> served, IcebergStore store, long schemaId, Map<String, String> paths, Map<String, Long> lengths) {
         if (served.isEmpty()) {
             return List.of();
         }
@@ -186,6 +187,7 @@ final class ContentsFinder {
                 .flatMap(ServedManifest::originals)
                 .collect(Collectors.toSet());
         Map<UUID, Stored> files = fileCopies.of(wanted, present, attached, store, schemaId);
+        files.values().forEach(copy -> lengths.put(copy.path(), copy.bytes()));
         served.forEach(manifest -> manifest.copies()
                 .forEach((original, copy) -> paths.put(
                         original,
@@ -210,7 +212,7 @@ final class ContentsFinder {
                 .entrySet()
                 .stream()
                 .map(gaps -> MisfitFile.write(
-                        stores, table, table.source(gaps.getKey()), gaps.getValue(), home, open(table, home)))
+                        stores, table, table.source(gaps.getKey()), gaps.getValue(), home, open(stores, table, home)))
                 .toList();
     }
 
@@ -220,10 +222,10 @@ final class ContentsFinder {
                 .toList();
         sources.keySet()
                 .retainAll(
-                        fileStores.stream().map(source -> open(table, source)).toList());
+                        fileStores.stream().map(source -> open(stores, table, source)).toList());
         return fileStores.stream()
                 .map(source -> sources.computeIfAbsent(
-                                open(table, source), store -> new ExportedSource(store, store.io(), forPython, shared))
+                                open(stores, table, source), store -> new ExportedSource(store, store.io(), forPython, shared))
                         .export(
                                 source.files(),
                                 Projection.all(table, source),
@@ -233,7 +235,19 @@ final class ContentsFinder {
                 .toList();
     }
 
-    private IcebergStore open(Table table, Source source) {
+    static Source homeOf(Table table) {
+        return TableCache.homeOf(table)
+                .orElseThrow(() -> new NotExportableException(
+                        "expected %s to have a file store of its own, beside which to write its snapshots; found none. Attach a source of kind files"
+                                .formatted(table.name())));
+    }
+
+    /** The fields that keep each row's origin follow the columns, and are no part of the table. */
+    static Schema schemaOf(Projection columns) {
+        return new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
+    }
+
+    static IcebergStore open(Stores stores, Table table, Source source) {
         if (stores.files(table, source) instanceof IcebergStore store) {
             return store;
         }

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.Optional;
 import io.fedcat.stores.iceberg.metadata.NextSnapshot;
 import io.fedcat.stores.iceberg.metadata.PositionDeletes;
 import java.io.IOException;
@@ -66,7 +67,28 @@ final class DeleteFiles {
         return manifest;
     }
 
-    private void update(Map<String, RoaringBitmap> masks, boolean wantsVectors, Function<String, OutputFile> newFile)
+    /** The delete file of a data file, as of the last {@link #update}. */
+    @Nullable
+    DeleteFile of(String dataFile) {
+        Written known = written.get(dataFile);
+        return known == null ? null : known.file();
+    }
+
+    /** The path of one of its delete files. */
+    Optional<String> anyPath() {
+        return written.values().stream().findAny().map(known -> known.file().location());
+    }
+
+    /** One that goes on from here by itself. */
+    DeleteFiles copy() {
+        DeleteFiles copy = new DeleteFiles(io, mayShare);
+        copy.written.putAll(written);
+        copy.asVectors = asVectors;
+        return copy;
+    }
+
+    /** As {@link #manifestOf}, but it writes no manifest. */
+    void update(Map<String, RoaringBitmap> masks, boolean wantsVectors, Function<String, OutputFile> newFile)
             throws IOException {
         Set<DeleteFile> outdated = Collections.newSetFromMap(new IdentityHashMap<>());
         written.forEach((path, known) -> {

@@ -1,5 +1,7 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.parquet.FileField;
 import java.util.Set;
 
@@ -22,4 +24,10 @@ public record Dialect(
         boolean readsSharedDeletes,
         Set<PyIcebergFault> allowed) {
     public static final Dialect USUAL = new Dialect(false, false, true, false, true, Set.of());
+
+    /** Corrections alone leave a table in format 2, since some engines read no other although their library does. */
+    boolean getsVectorsOf(Table table) {
+        return readsDeletionVectors
+                && (!table.edits().dead().isEmpty() || table.sources().stream().anyMatch(Source::hasOwnersDeletes));
+    }
 }

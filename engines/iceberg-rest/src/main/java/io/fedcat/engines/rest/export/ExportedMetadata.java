@@ -95,6 +95,27 @@ final class ExportedMetadata {
                 file);
     }
 
+    /**
+     * For a caller who lets the front plan its scans. It needs nothing but the cut, and names no file that exists. What the files hold is
+     * not known yet, so the engines that could misread them are refused.
+     */
+    static TableMetadata withoutManifests(IcebergStore store, Table table, Schema schema, Dialect dialect) {
+        String refusal = "(fedcat plans scans only for Spark 4.1. Leave the header fedcat-planning out)";
+        Map<String, String> properties = properties(table, schema, dialect, List.of(), List.of());
+        Stream.of(FLINK_OPTION, TRINO_OPTION).forEach(option -> properties.put(option, refusal));
+        int format = dialect.getsVectorsOf(table) ? DeletionVectors.FORMAT_VERSION : NextSnapshot.FORMAT_VERSION;
+        String absent = "%s/read-only/not-written-for-callers-with-the-header-fedcat-planning/r%s-v%s"
+                .formatted(store.layout().home(), table.restoredAt(), table.changedAt());
+        return metadata(
+                format,
+                store,
+                table,
+                schema,
+                snapshot(table, absent + ".list.avro", format, 0, Map.of("operation", DataOperations.OVERWRITE)),
+                properties,
+                absent + ".metadata.json");
+    }
+
     static TableMetadata allowingNegativeZero(TableMetadata exported) {
         if (!exported.properties().containsKey(TRINO_OPTION)) {
             return exported;
@@ -189,20 +210,30 @@ final class ExportedMetadata {
                 total(manifests, true, ExportedManifest::rows),
                 SnapshotSummary.TOTAL_EQ_DELETES_PROP,
                 "0");
+        return snapshot(
+                table,
+                list,
+                ExportedManifest.formatVersion(manifests),
+                ExportedManifest.lastSequenceNumber(manifests),
+                summary);
+    }
+
+    private static Snapshot snapshot(
+            Table table, String list, int formatVersion, long sequenceNumber, Map<String, String> summary) {
         Map<String, Object> fields = new HashMap<>(Map.of(
                 "snapshot-id",
                 table.changedAt(),
                 "timestamp-ms",
                 System.currentTimeMillis(),
                 "sequence-number",
-                ExportedManifest.lastSequenceNumber(manifests),
+                sequenceNumber,
                 "schema-id",
                 0,
                 "manifest-list",
                 list,
                 "summary",
                 summary));
-        if (ExportedManifest.formatVersion(manifests) == DeletionVectors.FORMAT_VERSION) {
+        if (formatVersion == DeletionVectors.FORMAT_VERSION) {
             // It gives no row an id.
             fields.putAll(Map.of("first-row-id", 0, "added-rows", 0));
         }

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.Copy;
 import io.fedcat.data.row.Projection;
 import io.fedcat.engines.rest.export.MisreadValueFinder.Misread;
 import io.fedcat.model.table.Source;
@@ -42,6 +43,7 @@ record SnapshotContents(
      * @param store the table's own file store
      * @param manifests of all file stores
      * @param copies the paths that they list in place of some data files' own
+     * @param copiedBytes the lengths of the copies, by their paths
      * @param cachedCopies what is listed in place of the cached files at some paths
      * @param listsOldFiles whether a Python caller gets files that lack a field, or have it in a narrower type, as too large to be copied
      * @param tail what has all rows outside the file stores, if the cache is not used. It cannot be extended.
@@ -55,6 +57,7 @@ record SnapshotContents(
             Schema schema,
             List<ExportedManifest> manifests,
             Map<String, String> copies,
+            Map<String, Long> copiedBytes,
             Map<String, CachedFile> cachedCopies,
             List<MisfitFile> misfits,
             boolean listsOldFiles,
@@ -69,10 +72,17 @@ record SnapshotContents(
                     schema,
                     all,
                     copies,
+ copiedBytes,
                     cachedCopies,
                     misfits,
                     listsOldFiles,
                     tail);
+        }
+
+        /** What the manifests list for one of the file stores' files. */
+        Copy.Stored listed(String path, long bytes) {
+            String listed = copies.getOrDefault(path, path);
+            return new Copy.Stored(listed, copiedBytes.getOrDefault(listed, bytes));
         }
 
         /** Completes once the files that the search has written are stored. */

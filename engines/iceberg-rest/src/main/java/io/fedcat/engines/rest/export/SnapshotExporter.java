@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.ArrayList;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.util.Futures;
@@ -25,14 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>An exporter serves one table, and one thread at a time.
  */
 public final class SnapshotExporter {
-    private static final System.Logger LOG = System.getLogger(SnapshotExporter.class.getName());
-
-    /**
-     * How long after an export began it may still be given to a new cut of the unchanged table. The collector's grace covers
-     * this time and the cache's own lease.
-     */
-    private static final Duration REUSABLE_FOR = Duration.ofSeconds(10);
-
     /**
      * With the value "allow", this header lets Trino and PyIceberg read a table in which a float is -0.0. It is off because Trino then loses such rows
      * in IN lists and joins. Turn it on if no query puts a float column in either. See journal/bugs/queries/trino-lost-a-float-that-was-negative-zero.md.
@@ -40,27 +33,18 @@ public final class SnapshotExporter {
     public static final String NEGATIVE_ZERO_HEADER = "fedcat-negative-zero";
 
     /** Up to this size, a file store's or a cache's files are copied so that no engine misreads them. Callers wait for that after each change of schema. */
-    private static final long MOST_COPIED_BYTES = Long.getLong("fedcat.front.copied-mib", 256) << 20;
-
-    /** A new base means a new snapshot. Until the old one is this old, it waits for a change that needs a new snapshot anyway. */
-    private static final Duration BASE_OVERDUE_AFTER = Duration.ofSeconds(3);
+    static final long MOST_COPIED_BYTES = Long.getLong("fedcat.front.copied-mib", 256) << 20;
 
     /** @param metadata completes once the snapshot's files are durable */
     private record Written(SnapshotContents contents, CompletableFuture<TableMetadata> metadata, String firstList) {}
 
-    private final Stores stores;
     private final Dialect dialect;
-    private final ContentsFinder finder;
-    private final NextBase nextBase;
+    private final ContentsTracker tracker;
     private @Nullable Written last;
 
     /** The newest that is known to have been uploaded. */
     private volatile @Nullable Written durable;
 
-    /** Those of the newest cut. They may have a later base than the last snapshot, if that shows the same files. */
-    private @Nullable SnapshotContents current;
-
-    private @Nullable Uploads uploads;
     private @Nullable SnapshotWriter writer;
 
     public SnapshotExporter(Stores stores) {
@@ -81,9 +65,7 @@ public final class SnapshotExporter {
 
     private SnapshotExporter(Stores stores, Dialect dialect, long mostCopiedBytes, KnownManifests shared) {
         this.dialect = dialect;
-        this.stores = stores;
-        this.finder = new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes, shared);
-        this.nextBase = new NextBase(stores, finder);
+        this.tracker = new ContentsTracker(stores, new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes, shared));
     }
 
     /**
@@ -111,30 +93,26 @@ public final class SnapshotExporter {
     public CompletableFuture<TableMetadata> export(Table table, OptionalLong oldestHeld) {
         if (last != null && last.metadata().isCompletedExceptionally()) {
             last = null;
-            current = null;
+            tracker.forget();
         }
         if (last != null && last.metadata().isDone()) {
             durable = last;
         }
-        SnapshotContents known = current;
-        boolean mayExtend =
-                known != null && oldestHeld.isPresent() && known.base().tail() == null;
-        // It is asked beside the heads and the uploads, so that it adds no round trip.
-        CompletableFuture<Boolean> deleted = mayExtend ? wasDeleted() : CompletableFuture.completedFuture(false);
-        SnapshotContents extended = known != null && mayExtend ? extend(known, table, oldestHeld.getAsLong()) : null;
-        Written newest = extended == null ? null : show(extended, true);
-        if (newest == null || Futures.await(deleted)) {
-            newest = show(findAnew(table, oldestHeld.isPresent()), false);
+        Written newest = oldestHeld.isPresent() ? extend(table, oldestHeld.getAsLong()) : null;
+        if (newest == null) {
+            durable = null;
+            writer = null;
+            newest = show(tracker.search(table, oldestHeld.isPresent()), false);
         }
         if (oldestHeld.isPresent()) {
             Written followed = newest;
-            nextBase.follow(Objects.requireNonNull(current), () -> isPresent(followed));
+            tracker.prepareNextBase(() -> isPresent(followed));
         }
         return newest.metadata();
     }
 
     /** Begins to fetch what a later export will need. Any thread may call it, also during an export. */
-    public void expect(Table table) {
+    public static void expect(Stores stores, Table table) {
         TableCache.homeOf(table).ifPresent(home -> stores.cache(table).expect(table));
         stores.deadRows().expect(table);
     }
@@ -146,7 +124,6 @@ public final class SnapshotExporter {
 
     /** @param isExtended otherwise the last snapshot serves only if its files are still there */
     private Written show(SnapshotContents contents, boolean isExtended) {
-        current = contents;
         if (last == null || !showsTheSame(last.contents(), contents) || (!isExtended && !isPresent(last))) {
             last = write(contents);
         }
@@ -154,8 +131,8 @@ public final class SnapshotExporter {
     }
 
     private Written write(SnapshotContents contents) {
-        if (writer == null || writer.age().compareTo(REUSABLE_FOR) > 0) {
-            writer = new SnapshotWriter(contents.base().store(), Objects.requireNonNull(uploads), dialect);
+        if (writer == null || writer.age().compareTo(ContentsTracker.REUSABLE_FOR) > 0) {
+            writer = new SnapshotWriter(contents.base().store(), tracker.uploads(), dialect);
         }
         Written written = new Written(contents, writer.write(contents), writer.firstList());
         var unused = written.metadata().thenRun(() -> durable = written);
@@ -170,79 +147,29 @@ public final class SnapshotExporter {
                 : CompletableFuture.supplyAsync(() -> !isPresent(earlier), FooterCheck.READERS);
     }
 
-    private SnapshotContents findAnew(Table table, boolean isBusy) {
-        durable = null;
-        current = null;
-        nextBase.abandon();
-        SnapshotContents found = finder.find(table, List.of(), isBusy);
-        uploads = new Uploads(found.base().store().io());
-        writer = null;
-        return found;
-    }
-
-    /** Null if the stores must be searched. */
-    private @Nullable SnapshotContents extend(SnapshotContents known, Table table, long oldestHeld) {
-        if (nextBase.hasFailed() || !RowsKept.onlyBoundsAdvanced(known.table(), table)) {
-            return null;
-        }
-        boolean urgently = known.base().age().compareTo(BASE_OVERDUE_AFTER) > 0
-                || !RowsKept.filesStay(known.base().table(), table, oldestHeld);
-        boolean changed = known.table().changedAt() != table.changedAt();
-        SnapshotContents from =
-                changed || urgently ? nextBase.take(known, urgently).orElse(known) : known;
-        if (from.base().age().compareTo(REUSABLE_FOR) > 0
-                || !RowsKept.filesStay(from.base().table(), table, oldestHeld)
-                || !from.base().misfits().isEmpty()) {
-            return null;
-        }
-        if (from.table().changedAt() == table.changedAt() && !changed) {
-            return from;
-        }
-        try {
-            stores.deadRows().expect(table);
-            SnapshotContents extended = from.withNoNewDeaths(table, stores, Objects.requireNonNull(uploads));
-            if (RowsKept.allWentToFiles(known.table(), table, extended.cover())) {
-                return withDeaths(extended, from, mayWriteAhead(known.table(), table));
-            }
-            LOG.log(System.Logger.Level.DEBUG, () -> "Could not tell where the rows of " + table.name() + " went");
-        } catch (StoreException e) {
-            LOG.log(System.Logger.Level.DEBUG, () -> "Could not extend the snapshot of " + table.name(), e);
-        }
-        return null;
-    }
-
     /**
-     * Finding the dead rows of new files takes a round trip, and mostly there are none. So the snapshot may be uploaded meanwhile. If that
-     * guess was wrong, nobody learns its name.
+     * Null if the stores must be searched. Finding the dead rows of new files takes a round trip, and mostly there are none. So the snapshot
+     * may be uploaded meanwhile. If that guess was wrong, nobody learns its name.
      */
-    private SnapshotContents withDeaths(SnapshotContents guess, SnapshotContents from, boolean writesAhead) {
-        if (guess.table().edits().dead().isEmpty()
-                && from.table().edits().dead().isEmpty()) {
-            return guess;
+    private @Nullable Written extend(Table table, long oldestHeld) {
+        // It is asked beside the heads and the uploads, so that it adds no round trip.
+        CompletableFuture<Boolean> deleted = wasDeleted();
+        List<Written> ahead = new ArrayList<>();
+        SnapshotContents contents = tracker.extend(table, oldestHeld, guess -> ahead.add(write(guess)));
+        if (contents == null) {
+            return null;
         }
-        CompletableFuture<Void> dataFiles = Objects.requireNonNull(uploads)
-                .durable(guess.written().stream().map(piece -> piece.file().path()));
-        Written ahead = writesAhead ? write(guess) : null;
-        Futures.await(dataFiles);
-        SnapshotContents found = guess.withDeathsSince(from, stores);
-        if (ahead != null && found.masks().equals(guess.masks())) {
-            last = ahead;
+        if (!ahead.isEmpty() && ahead.get(0).contents().masks().equals(contents.masks())) {
+            last = ahead.get(0);
         }
-        return found;
-    }
-
-    /** Whether at most bad records have died between two cuts. Hardly any file has one of those. */
-    private static boolean mayWriteAhead(Table earlier, Table later) {
-        return !later.keyed()
-                && later.edits().dead().stream()
-                        .allMatch(file ->
-                                file.wasScreened() || earlier.edits().dead().contains(file));
+        Written shown = show(contents, true);
+        return Futures.await(deleted) ? null : shown;
     }
 
     private static boolean showsTheSame(SnapshotContents written, SnapshotContents wanted) {
         return written.table().changedAt() == wanted.table().changedAt()
                 && (written.base().tail() == null
-                        ? written.base().age().compareTo(REUSABLE_FOR) < 0
+                        ? written.base().age().compareTo(ContentsTracker.REUSABLE_FOR) < 0
                         : written.base().tail().equals(wanted.base().tail()))
                 && written.base().manifests().equals(wanted.base().manifests())
                 && Set.copyOf(written.cover().files())

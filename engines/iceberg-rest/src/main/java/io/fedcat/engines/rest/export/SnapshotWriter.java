@@ -90,7 +90,7 @@ final class SnapshotWriter {
                             ? NoDeletes.in(store, table.schema().id(), this::inTheDialect, own)
                             : deletes.manifestOf(
                                     masks,
-                                    dialect.readsDeletionVectors() && hasDeletes(table),
+                                    dialect.getsVectorsOf(table),
                                     table.changedAt(),
                                     suffix -> newFile(shared, table.changedAt(), suffix)));
 
@@ -129,11 +129,6 @@ final class SnapshotWriter {
     /** The path of its first snapshot's list, which is gone if the cache has been deleted since. */
     String firstList() {
         return Objects.requireNonNull(firstList);
-    }
-
-    /** Corrections alone leave a table in format 2, since some engines read no other although their library does. */
-    private static boolean hasDeletes(Table table) {
-        return !table.edits().dead().isEmpty() || table.sources().stream().anyMatch(Source::hasOwnersDeletes);
     }
 
     private OutputFile newFile(Uploads uploads, long version, String suffix) {

@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.Objects;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.util.SharedThreads;
 import io.fedcat.stores.iceberg.io.ReachedFile;
@@ -26,6 +27,10 @@ final class Uploads implements SupportsPrefixOperations {
 
     private final SupportsPrefixOperations io;
     private final Map<String, byte[]> underWay = new ConcurrentHashMap<>();
+
+    /** The uploads that are under way or have failed. */
+    private final Map<String, CompletableFuture<Void>> unproved = new ConcurrentHashMap<>();
+
     private CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
 
     Uploads(SupportsPrefixOperations io) {
@@ -37,19 +42,20 @@ final class Uploads implements SupportsPrefixOperations {
         return all;
     }
 
-    /** As {@link #durable()}, but it waits for nothing unless one of these files is still under way. */
+    /** As {@link #durable()}, but only for those of these paths that it has been given. */
     CompletableFuture<Void> durable(Stream<String> paths) {
-        return paths.anyMatch(underWay::containsKey) ? durable() : CompletableFuture.completedFuture(null);
+        return CompletableFuture.allOf(
+                paths.map(unproved::get).filter(Objects::nonNull).toArray(CompletableFuture<?>[]::new));
     }
 
     void put(String path, byte[] content) {
         underWay.put(path, content);
-        begin(() -> upload(path, content));
+        begin(path, () -> upload(path, content));
     }
 
     /** For a file whose content follows from its path. */
     void putIfAbsent(String path, byte[] content) {
-        begin(() -> {
+        begin(path, () -> {
             if (!io.newInputFile(path).exists()) {
                 upload(path, content);
             }
@@ -90,8 +96,10 @@ final class Uploads implements SupportsPrefixOperations {
         io.deletePrefix(prefix);
     }
 
-    private void begin(Runnable work) {
+    private void begin(String path, Runnable work) {
         CompletableFuture<Void> done = CompletableFuture.runAsync(work, THREADS);
+        unproved.put(path, done);
+        var unused = done.thenRun(() -> unproved.remove(path));
         synchronized (this) {
             all = CompletableFuture.allOf(all, done);
         }

@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.rig;
 
+import java.util.Map;
 import io.fedcat.local.net.Port;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -36,8 +37,12 @@ public final class Fronts {
 
     /** The body of a reply with the status 200. */
     public Future<Buffer> get(String path) {
+        return get(path, Map.of());
+    }
+
+    public Future<Buffer> get(String path, Map<String, String> headers) {
         int port = next();
-        Future<Buffer> first = get(port, path);
+        Future<Buffer> first = get(port, path, headers);
         if (ports.size() == 1) {
             return first;
         }
@@ -47,7 +52,7 @@ public final class Fronts {
             if (down.add(port)) {
                 checkLater(port);
             }
-            get(next(), path).onComplete(reply::tryComplete, failure -> first.onFailure(reply::tryFail));
+            get(next(), path, headers).onComplete(reply::tryComplete, failure -> first.onFailure(reply::tryFail));
         });
         return reply.future();
     }
@@ -60,12 +65,13 @@ public final class Fronts {
 
     private void checkLater(int port) {
         vertx.timer(PATIENCE_MS)
-                .compose(due -> get(port, "/v1/config"))
+                .compose(due -> get(port, "/v1/config", Map.of()))
                 .onComplete(healthy -> down.remove(port), failure -> checkLater(port));
     }
 
-    private Future<Buffer> get(int port, String path) {
+    private Future<Buffer> get(int port, String path, Map<String, String> headers) {
         return http.request(HttpMethod.GET, port, Port.HOST, path)
+                .onSuccess(sent -> sent.headers().addAll(headers))
                 .compose(sent -> sent.send()
                         .compose(response -> response.body().map(body -> {
                             if (response.statusCode() != 200) {

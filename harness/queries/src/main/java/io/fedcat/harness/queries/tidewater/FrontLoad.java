@@ -34,9 +34,12 @@ final class FrontLoad implements AutoCloseable {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String PATH = ServedSnapshot.pathOf(Deployment.TABLE);
+    private static final Map<String, String> TO_PLAN =
+            Map.of(StockEngine.PLANNING, "front", "X-Client-Version", "Apache Iceberg 1.12.0");
     private static final int DELETED = 2;
 
     private final Fronts fronts;
+    private final boolean frontPlans;
     private final FileIO bucket;
     private final Timetable timetable;
     private final Ledger ledger;
@@ -53,7 +56,8 @@ final class FrontLoad implements AutoCloseable {
     /** Counts the requests that have not ended, and this load itself. */
     private final Phaser open = new Phaser(1);
 
-    FrontLoad(Fronts fronts, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts, StatementLoad statements) {
+    FrontLoad(Fronts fronts, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts, StatementLoad statements, boolean frontPlans) {
+        this.frontPlans = frontPlans;
         this.ledger = ledger;
         this.fronts = fronts;
         this.bucket = bucket;
@@ -68,7 +72,7 @@ final class FrontLoad implements AutoCloseable {
         long atMs = timetable.nowMs();
         long least = cuts.newest().changedAt();
         open.register();
-        load().onComplete((snapshot, failure) -> {
+        load(frontPlans ? TO_PLAN : Map.of()).onComplete((snapshot, failure) -> {
             logbook.note(LOAD_TABLE, new Logbook.Sample(atMs, Crew.since(dueNanos), failure != null));
             if (failure == null) {
                 check(snapshot, least);
@@ -92,7 +96,7 @@ final class FrontLoad implements AutoCloseable {
 
     /** Copies the data files and delete files of the present snapshot into a directory, but for those of the history. */
     void download(Path directory, Predicate<String> isOfHistory) throws IOException {
-        ServedSnapshot snapshot = load().await();
+        ServedSnapshot snapshot = load(Map.of()).await();
         for (GenericRecord manifest : ServedSnapshot.records(bucket, snapshot.manifestList())) {
             Path into = ServedSnapshot.isOfDeletes(manifest) ? directory.resolve(DELETES) : directory;
             for (GenericRecord entry :
@@ -119,8 +123,8 @@ final class FrontLoad implements AutoCloseable {
         comparing.shutdownNow();
     }
 
-    private Future<ServedSnapshot> load() {
-        return fronts.get(PATH).map(ServedSnapshot::in).timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    private Future<ServedSnapshot> load(Map<String, String> headers) {
+        return fronts.get(PATH, headers).map(ServedSnapshot::in).timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     private void check(ServedSnapshot snapshot, long least) {
@@ -128,7 +132,8 @@ final class FrontLoad implements AutoCloseable {
         logbook.checked(
                 what,
                 Optional.of("it is older than a cut that came before it").filter(stale -> snapshot.version() < least));
-        if (seen.putIfAbsent(snapshot, true) == null) {
+        // Where the front plans, a snapshot has no manifests, and the StockEngine checks the plans.
+        if (!frontPlans && seen.putIfAbsent(snapshot, true) == null) {
             checking.execute(() -> {
                 try {
                     long events =

@@ -98,7 +98,7 @@ final class Run {
         statements = new StatementLoad(deployment.sqlUrls().get(0), ledger, logbook, cuts);
         testbed.onClose(statements::close);
         analysts = new Analysts(sql, ledger, logbook, cuts, rowStore, statements);
-        front = new FrontLoad(fronts(), deployment.bucket, ledger, logbook, cuts, statements);
+        front = new FrontLoad(fronts(), deployment.bucket, ledger, logbook, cuts, statements, plan.frontPlans);
         testbed.onClose(front::close);
         engine = new StockEngine(
                 deployment.frontPorts.get(0).number(),
@@ -107,7 +107,8 @@ final class Run {
                 logbook,
                 cuts,
                 statements,
-                plan.patience());
+                plan.patience(),
+ plan.frontPlans);
         testbed.onClose(engine::close);
         trims = new Trims(deployment.kafka.address(), new TableClient(context), timetable, logbook);
         testbed.onClose(trims::close);
@@ -246,7 +247,7 @@ final class Run {
             Scorecard.Reading after = read();
             awaitStragglers(crew);
             front.finish();
-            scorecard.addTimes(measured);
+            scorecard.addTimes(measured, plan.frontPlans);
             scorecard.addCosts(before, after);
             afterTheFault.ifPresent(scorecard::addRecovery);
             Stream.of(FrontLoad.LOAD_TABLE, Cuts.UNPUBLISHED, Analysts.FRESHNESS)

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Scorecard {
     private static final Duration LOAD_TABLE = Duration.ofMillis(100);
     private static final Duration FRESHNESS = Duration.ofSeconds(1);
+    private static final Duration LOAD_TO_PLAN = Duration.ofMillis(10);
+    private static final Duration PLAN_BY_THE_FRONT = Duration.ofMillis(100);
     private static final Duration PLAN = Duration.ofSeconds(1);
 
     /** A collector's pause, and as much again for its round. */
@@ -65,10 +67,10 @@ final class Scorecard {
         amounts.addAll(more);
     }
 
-    void addTimes(Window measured) {
-        add(FrontLoad.LOAD_TABLE, measured, figure -> figure.withP99Target(LOAD_TABLE));
+    void addTimes(Window measured, boolean frontPlans) {
+        add(FrontLoad.LOAD_TABLE, measured, figure -> figure.withP99Target(frontPlans ? LOAD_TO_PLAN : LOAD_TABLE));
         add(Analysts.FRESHNESS, measured, figure -> figure.withP99Target(FRESHNESS));
-        add(StockEngine.PLAN, measured, figure -> figure.withP99Target(PLAN));
+        add(StockEngine.PLAN, measured, figure -> figure.withP99Target(frontPlans ? PLAN_BY_THE_FRONT : PLAN));
         Stream.of(
                         RowStoreLoad.INSERT,
                         RowStoreLoad.CORRECT,

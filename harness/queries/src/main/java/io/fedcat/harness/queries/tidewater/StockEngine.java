@@ -23,6 +23,8 @@ import org.apache.iceberg.util.DateTimeUtil;
 final class StockEngine implements AutoCloseable {
     static final String PLAN = "A stock engine's load and plan of the last minute";
 
+    static final String PLANNING = "fedcat-planning";
+
     private static final long MINUTE_MS = 60_000;
     private static final TableIdentifier NAME =
             TableIdentifier.of(Deployment.TABLE.namespace(), Deployment.TABLE.name());
@@ -41,7 +43,8 @@ final class StockEngine implements AutoCloseable {
             Logbook logbook,
             Cuts cuts,
             StatementLoad statements,
-            Duration patience) {
+            Duration patience,
+ boolean frontPlans) {
         this.statements = statements;
         this.ledger = ledger;
         this.logbook = logbook;
@@ -61,6 +64,9 @@ final class StockEngine implements AutoCloseable {
                 "1",
                 "rest.client.socket-timeout-ms",
                 Long.toString(patience.toMillis())));
+        if (frontPlans) {
+            settings.put("header." + PLANNING, "front");
+        }
         catalog.initialize("fedcat", settings);
     }
 

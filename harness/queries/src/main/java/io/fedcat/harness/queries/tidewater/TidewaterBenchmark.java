@@ -84,6 +84,9 @@ public final class TidewaterBenchmark extends Benchmark {
             description = "Scans of the last minute a second that Iceberg's own library loads and plans.")
     double plans = 0.5;
 
+    @Option(names = "--front-plans", description = "Let the front plan the scans, for those and for every loadTable.")
+    boolean frontPlans;
+
     @Option(
             names = "--history-files",
             paramLabel = "N",
