@@ -45,6 +45,11 @@ final class ExportQueue<T> implements KeptTable {
 
         /** Is told of a busy table's cut whose export must wait for that of an earlier one. */
         default void expect(Table table) {}
+
+        /** It rises while a long export makes progress. */
+        default long steps() {
+            return 0;
+        }
     }
 
     private record Begun<T>(long changedAt, long atNanos, CompletableFuture<T> result) {}
@@ -66,8 +71,10 @@ final class ExportQueue<T> implements KeptTable {
     private CompletableFuture<Void> expecting = CompletableFuture.completedFuture(null);
     private int unfinished;
 
-    /** When an export last ended, or began while none was under way. */
+    /** When an export last ended or was seen to advance, or began while none was under way. */
     private long progressAtNanos;
+
+    private long steps;
 
     private @Nullable Begun<T> last;
 
@@ -118,6 +125,11 @@ final class ExportQueue<T> implements KeptTable {
 
     @Override
     public synchronized boolean isStuckFor(Duration patience) {
+        long done = exporter.steps();
+        if (done != steps) {
+            steps = done;
+            progressAtNanos = nanoClock.getAsLong();
+        }
         return unfinished > 0
                 && (preparing || unfinished == MAX_UNFINISHED)
                 && nanoClock.getAsLong() - progressAtNanos > patience.toNanos();

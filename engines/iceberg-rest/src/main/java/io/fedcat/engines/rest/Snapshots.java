@@ -173,7 +173,7 @@ final class Snapshots implements AutoCloseable {
 
     private ExportQueue<Replies> newExports(Dialect dialect) {
         SnapshotExporter exporter = new SnapshotExporter(stores, dialect, manifests);
-        return newQueue((table, oldestHeld) -> exporter.export(table, oldestHeld)
+        return newQueue(exporter::steps, (table, oldestHeld) -> exporter.export(table, oldestHeld)
                 .thenApply(metadata -> new Replies(
                         json(metadata, Map.of()), () -> json(SnapshotExporter.allowingNegativeZero(metadata), Map.of()))));
     }
@@ -181,14 +181,14 @@ final class Snapshots implements AutoCloseable {
     private PlannedTable newPlans(Dialect dialect) {
         ScanPlanner planner = new ScanPlanner(stores, dialect, manifests);
         return new PlannedTable(
-                newQueue((table, oldestHeld) -> CompletableFuture.completedFuture(planner.prepare(table, oldestHeld))),
+                newQueue(planner::steps, (table, oldestHeld) -> CompletableFuture.completedFuture(planner.prepare(table, oldestHeld))),
                 table -> json(ScanPlanner.describe(stores, table, dialect), PLANNED_BY_THE_FRONT),
                 table -> new ScanPlanner(stores, dialect, manifests).prepare(table, OptionalLong.empty()),
                 threads,
                 System::nanoTime);
     }
 
-    private <T> ExportQueue<T> newQueue(ExportQueue.Exporter<T> exporter) {
+    private <T> ExportQueue<T> newQueue(LongSupplier steps, ExportQueue.Exporter<T> exporter) {
         return new ExportQueue<>(
                 new ExportQueue.Exporter<>() {
                     @Override
@@ -200,6 +200,11 @@ final class Snapshots implements AutoCloseable {
                     @Override
                     public void expect(Table table) {
                         SnapshotExporter.expect(stores, table);
+                    }
+
+                    @Override
+                    public long steps() {
+                        return steps.getAsLong();
                     }
                 },
                 threads,

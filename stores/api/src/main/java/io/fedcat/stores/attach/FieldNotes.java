@@ -21,6 +21,9 @@ public record FieldNotes(Map<String, Integer> ids) {
     /** The key that has a follower compare the keys of new files with those of the other sources. */
     static final String COMPARES_KEYS = "\5";
 
+    /** Begins the key that has the {@link OrdinaryFields}. */
+    static final String ORDINARY = "\6";
+
     /** The key that keeps a follower from taking {@link FileSums}. Earlier releases took none without saying why. */
     static final String WANTS_NO_SUMS = "\7";
 
@@ -57,6 +60,7 @@ public record FieldNotes(Map<String, Integer> ids) {
     public static boolean isOfFiles(String key) {
         return !key.startsWith(NAME)
                 && !key.startsWith(UNDECIDED)
+                && !key.startsWith(ORDINARY)
                 && !key.equals(COMPARES_KEYS)
                 && !key.equals(WANTS_NO_SUMS);
     }

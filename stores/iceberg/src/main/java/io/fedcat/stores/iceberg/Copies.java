@@ -1,5 +1,8 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.data.util.Futures;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.parquet.Copy;
@@ -31,12 +34,14 @@ public final class Copies {
 
     private final int checkedAtOnce;
     private final Duration betweenChecks;
+    private final Executor writers;
     private final Set<String> damaged = new HashSet<>();
     private long checks;
     private long checkedAt;
 
     /** Copies are checked in turn, so many at a call, and no more often than this. */
-    public Copies(int checkedAtOnce, Duration betweenChecks) {
+    public Copies(int checkedAtOnce, Duration betweenChecks, Executor writers) {
+        this.writers = writers;
         this.checkedAtOnce = checkedAtOnce;
         this.betweenChecks = betweenChecks;
         this.checkedAt = System.nanoTime() - betweenChecks.toNanos();
@@ -72,10 +77,13 @@ public final class Copies {
             checkSome(copies, stored, home);
             checkedAt = System.nanoTime();
         }
-        Map<UUID, Stored> all = new HashMap<>(stored);
-        wanted.values().stream()
-                .filter(copy -> !stored.containsKey(copy.digest()))
-                .forEach(copy -> all.put(
+        Map<UUID, Stored> all = new ConcurrentHashMap<>(stored);
+        Futures.map(
+                writers,
+                wanted.values().stream()
+                        .filter(copy -> !stored.containsKey(copy.digest()))
+                        .toList(),
+                copy -> all.put(
                         copy.digest(),
                         copy.writeTo(
                                 home.io(),

@@ -63,6 +63,16 @@ public final class Misreadings {
         }
     }
 
+    /** Whether the footer of somebody else's file proves by itself that a scalar has neither these faults nor {@link MisreadValues}. */
+    public static boolean areRuledOut(ParquetFooter footer, FileField field) {
+        Kind kind = field.type().kind();
+        return kind != Kind.TIME
+                && kind != Kind.NESTED
+                && footer.chunksOf(field.id()).stream()
+                        .noneMatch(chunk -> in(chunk, kind, false).isPresent()
+                                || (MisreadValues.isFloating(field) && mayHoldZero(chunk)));
+    }
+
     /** Says, for people, which of these scalars one of fedcat's own files lacks, or has in a narrower type. */
     public static Optional<String> outdatedIn(InputFile input, List<FileField> scalars) {
         Map<Integer, ColumnType> stored = FileField.scalarsOf(

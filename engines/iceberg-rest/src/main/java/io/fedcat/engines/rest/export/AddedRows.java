@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.OriginColumns;
@@ -42,7 +43,7 @@ record AddedRows(Base base, List<Misread> misread) {
                 .toList();
         // Files that were written under the present schema need no copies, for Polars either.
         ExportedSource.Export export = new ExportedSource(
-                        base.store(), new FetchedOnce(base.store().io()), false, KnownManifests.NONE)
+                        base.store(), new FetchedOnce(base.store().io()), false, KnownManifests.NONE, new AtomicLong())
                 .export(new FileBounds(null, added), base.columns(), FileField.of(base.columns()));
         if (export.manifests().stream().mapToLong(ExportedManifest::rows).sum() != rows) {
             throw new StoreException(

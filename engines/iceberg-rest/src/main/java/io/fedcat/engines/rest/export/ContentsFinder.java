@@ -1,5 +1,8 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.data.util.SharedThreads;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -47,10 +50,13 @@ final class ContentsFinder {
     /** Each of an owner's commits begins a schema, for which all copies are made anew. */
     private static final int LESS_IF_FOLLOWED = 16;
 
+    private static final Executor MANIFEST_WRITERS = new SharedThreads("manifest-writer", 12);
+
     private static final Duration SLOW = Duration.ofSeconds(1);
 
     private final Stores stores;
     private final KnownManifests shared;
+    private final AtomicLong steps = new AtomicLong();
     private final QuietTail quietTail = new QuietTail();
     private final boolean forPython;
     private final long mostCopiedBytes;
@@ -59,10 +65,10 @@ final class ContentsFinder {
     private final OutdatedCache outdated = new OutdatedCache();
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
-    private final Copies fileCopies = new Copies(4, Duration.ZERO);
+    private final Copies fileCopies = new Copies(4, Duration.ZERO, Runnable::run);
 
     /** A manifest is read whole to check it, and every table with attached history has such copies. */
-    private final Copies manifestCopies = new Copies(1, Duration.ofSeconds(1));
+    private final Copies manifestCopies = new Copies(1, Duration.ofSeconds(1), MANIFEST_WRITERS);
 
     ContentsFinder(Stores stores, boolean forPython, long mostCopiedBytes, KnownManifests shared) {
         this.shared = shared;
@@ -147,6 +153,11 @@ final class ContentsFinder {
         return new SnapshotContents(table, base, fitting, List.of(), masks, shown);
     }
 
+    /** It rises while a long search makes progress. Any thread may ask. */
+    long steps() {
+        return steps.get();
+    }
+
     /** Only its copy has an attached file's inner fields under the table's ids, and a null for a field that the original lacks. */
     private static Map<String, Supplier<List<String>>> convertedAmong(
             List<ServedManifest> served, Map<String, String> paths, Collection<CachedFile> ofCached) {
@@ -225,7 +236,7 @@ final class ContentsFinder {
                         fileStores.stream().map(source -> open(stores, table, source)).toList());
         return fileStores.stream()
                 .map(source -> sources.computeIfAbsent(
-                                open(stores, table, source), store -> new ExportedSource(store, store.io(), forPython, shared))
+                                open(stores, table, source), store -> new ExportedSource(store, store.io(), forPython, shared, steps))
                         .export(
                                 source.files(),
                                 Projection.all(table, source),

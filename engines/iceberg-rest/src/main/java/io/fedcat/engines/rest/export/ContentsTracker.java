@@ -42,6 +42,11 @@ final class ContentsTracker {
         return Objects.requireNonNull(uploads);
     }
 
+    /** See {@link ContentsFinder#steps}. */
+    long steps() {
+        return finder.steps();
+    }
+
     /** The next cut needs a search. */
     void forget() {
         current = null;

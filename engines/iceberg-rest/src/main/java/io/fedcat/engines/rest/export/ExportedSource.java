@@ -1,5 +1,10 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.stores.parquet.FootersOnce;
+import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.OrdinaryFields;
+import java.util.concurrent.atomic.AtomicLong;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.util.Futures;
@@ -65,6 +70,7 @@ final class ExportedSource {
     private final FileIO io;
     private final Layout layout;
     private final KnownManifests shared;
+    private final AtomicLong steps;
     private final boolean forPython;
     private final Map<String, CheckedManifest> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
@@ -82,10 +88,12 @@ final class ExportedSource {
 
     /** @param forPython see {@link Dialect#isPython} */
     ExportedSource(IcebergStore store, boolean forPython) {
-        this(store, store.io(), forPython, KnownManifests.NONE);
+        this(store, store.io(), forPython, KnownManifests.NONE, new AtomicLong());
     }
 
-    ExportedSource(IcebergStore store, FileIO io, boolean forPython, KnownManifests shared) {
+    /** @param steps is raised whenever a part of a long export is done */
+    ExportedSource(IcebergStore store, FileIO io, boolean forPython, KnownManifests shared, AtomicLong steps) {
+        this.steps = steps;
         this.shared = shared;
         this.forPython = forPython;
         this.store = store;
@@ -182,17 +190,14 @@ final class ExportedSource {
             boolean isFrugal) {
         List<FileField> fields = serving.fields();
         AttachedFileIO attached = isAttached() ? attachedFiles.ioFor(Objects.requireNonNull(snapshot), fields) : null;
-        FileIO files = attached == null ? io : attached;
-        footers.check(manifests.stream().map(CheckedManifest::listing).toList(), attached, isFrugal);
-        if (attached == null || !serving.isSmall()) {
-            requireNoneMisread(source, files, columns, manifests, written);
-        }
-        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, columns, manifests);
+        footers.check(manifests.stream().map(CheckedManifest::listing).toList(), attached, serving.isSmall(), isFrugal);
+        List<MisreadValueFinder.Misread> misreadValues =
+                attached == null ? judge(source, io, null, columns, manifests, written) : judgeAttached(source, attached, columns, manifests, written);
 
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ServedManifest> replaced = new ArrayList<>();
         for (CheckedManifest manifest : manifests) {
-            served.computeIfAbsent(manifest.path(), unknown -> inPlaceOf(manifest, attached))
+            Objects.requireNonNull(served.get(manifest.path()))
                     .ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
         }
         boolean listsOldFiles = forPython
@@ -200,6 +205,60 @@ final class ExportedSource {
                 && !manifests.isEmpty()
                 && hasOldFiles(columns, manifests, replaced, written);
         return new Export(unchanged, replaced, misreadValues, listsOldFiles);
+    }
+
+    /** Settles what is listed for each manifest, and returns the misread values. */
+    private List<MisreadValueFinder.Misread> judge(
+            String source,
+            FileIO files,
+            @Nullable AttachedFileIO attached,
+            List<FileField> columns,
+            List<CheckedManifest> manifests,
+            List<Schema> written) {
+        if (attached == null || !serving.isSmall()) {
+            requireNoneMisread(source, files, columns, manifests, written);
+        }
+        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, columns, manifests);
+        manifests.forEach(manifest -> served.computeIfAbsent(manifest.path(), unknown -> inPlaceOf(manifest, attached)));
+        return misreadValues;
+    }
+
+    /** Unless the attachment has settled it, new manifests are judged one by one, so that all checks share one reading of each footer. */
+    private List<MisreadValueFinder.Misread> judgeAttached(
+            String source,
+            AttachedFileIO attached,
+            List<FileField> columns,
+            List<CheckedManifest> manifests,
+            List<Schema> written) {
+        if (serving.isSmall()) {
+            return judge(source, attached, attached, columns, manifests, written);
+        }
+        Optional<ManifestListPointer> pointer =
+                ManifestListPointer.parse(Objects.requireNonNull(snapshot).metadata());
+        // Files that have sums are compared with them as they are opened, and so each is opened.
+        Optional<OrdinaryFields> ordinary =
+                pointer.filter(found -> found.sums() == null || found.sums().isEmpty()).flatMap(OrdinaryFields::in).filter(found -> serving.isSettledBy(found, written));
+        if (ordinary.isPresent()) {
+            boolean listsOldFiles =
+                    serving.fields().stream().map(FileField::id).anyMatch(ordinary.get().lacking()::contains);
+            manifests.forEach(manifest -> served.computeIfAbsent(
+                    manifest.path(),
+                    unknown -> Optional.of(ServedManifest.ofOrdinary(
+                            manifest, layout, serving.fields(), listsOldFiles, pointer.orElseThrow().hasDeletes()))));
+            return List.of();
+        }
+        Map<Boolean, List<CheckedManifest>> byKnown =
+                manifests.stream().collect(Collectors.partitioningBy(manifest -> served.containsKey(manifest.path())));
+        List<CheckedManifest> judged = new ArrayList<>(Objects.requireNonNull(byKnown.get(true)));
+        for (CheckedManifest manifest : Objects.requireNonNull(byKnown.get(false))) {
+            judged.add(manifest);
+            try (FootersOnce once = new FootersOnce(attached.io())) {
+                AttachedFileIO files = new AttachedFileIO(once, attached.ids(), attached.fields());
+                judge(source, files, files, columns, judged, written);
+            }
+            steps.incrementAndGet();
+        }
+        return judge(source, attached, attached, columns, manifests, written);
     }
 
     private boolean hasOldFiles(
@@ -379,8 +438,12 @@ final class ExportedSource {
     private Set<Integer> fieldsOf(CheckedManifest manifest) {
         return fieldsByManifest.computeIfAbsent(manifest.path(), path -> {
             AttachedFileIO opener = new AttachedFileIO(io, idsIn(snapshot), List.of());
-            return manifest.listing().bareFiles(file -> layout.resolve(file.location())).parallelStream()
-                    .flatMap(file -> opener.newInputFile(file).footer().fieldIds().stream())
+            return Futures.map(
+                            FooterCheck.READERS,
+                            manifest.listing().bareFiles(file -> layout.resolve(file.location())),
+                            file -> opener.newInputFile(file).footer().fieldIds())
+                    .stream()
+                    .flatMap(Set::stream)
                     .collect(Collectors.toSet());
         });
     }

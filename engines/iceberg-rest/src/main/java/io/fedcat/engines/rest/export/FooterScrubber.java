@@ -1,5 +1,10 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.FootersOnce;
+import org.apache.iceberg.DataFile;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.util.Futures;
 import io.fedcat.stores.iceberg.io.Layout;
@@ -21,21 +26,21 @@ final class FooterScrubber {
     private static final int FOOTERS_PER_SECOND = 32;
     private static final double FRUGAL_FOOTERS_PER_SECOND = 1.0 / 30;
 
-    /** @param fingerprint of the footer when it was first seen; null for one of fedcat's own files, whose name has its checksum */
-    private record Watched(
-            String location, long bytes, @Nullable Integer fingerprint) {}
-
     /** The files of one manifest, and how many of them have had their turn. */
     private static final class Turn {
         final Listing listing;
 
+        /** Of an attached file's footer when it was first seen, by its place in the manifest. fedcat's own have a checksum in their names. */
+        final Map<Integer, Integer> fingerprints;
+
         @Nullable
-        List<Watched> files;
+        List<DataFile> files;
 
         int checked;
 
-        Turn(Listing listing, @Nullable List<Watched> files) {
+        Turn(Listing listing, Map<Integer, Integer> fingerprints, @Nullable List<DataFile> files) {
             this.listing = listing;
+            this.fingerprints = fingerprints;
             this.files = files;
         }
     }
@@ -55,16 +60,21 @@ final class FooterScrubber {
     }
 
     /**
-     * @param attached opens the files if they are somebody else's. Each new one is then compared with its manifest at once.
+     * @param attached opens the files if they are somebody else's. Each is first compared with its manifest, and later with what it was then.
+     * @param isSmall whether new attached files are all compared at once
      * @param isFrugal for a table whose every request is paid for, and which is loaded now and then. It is checked as fully after a long pause.
      * @throws MissingDataException from when a damaged footer is found, until the file is restored or no longer listed
      */
-    void check(List<Listing> listings, @Nullable AttachedFileIO attached, boolean isFrugal) {
+    void check(List<Listing> listings, @Nullable AttachedFileIO attached, boolean isSmall, boolean isFrugal) {
         turns.keySet().retainAll(listings.stream().map(FooterScrubber::pathOf).collect(Collectors.toSet()));
         for (Listing listing : listings) {
-            turns.computeIfAbsent(
-                    pathOf(listing),
-                    path -> new Turn(listing, attached == null ? null : attachedIn(listing, attached)));
+            if (!turns.containsKey(pathOf(listing))) {
+                Turn turn = new Turn(listing, new ConcurrentHashMap<>(), null);
+                if (attached != null && isSmall) {
+                    check(turn, 0, filesOf(turn, attached).size(), attached);
+                }
+                turns.put(pathOf(listing), turn);
+            }
         }
         long now = System.nanoTime();
         double rate = isFrugal ? FRUGAL_FOOTERS_PER_SECOND : FOOTERS_PER_SECOND;
@@ -72,49 +82,53 @@ final class FooterScrubber {
         allowedAt = now;
         for (Turn turn : List.copyOf(turns.values())) {
             if (allowance >= 1) {
-                goOn(turn, attached == null);
+                goOn(turn, attached);
             }
         }
     }
 
-    private void goOn(Turn turn, boolean own) {
-        List<Watched> files = turn.files == null ? ownIn(turn.listing) : turn.files;
-        turn.files = files;
-        List<Watched> due = files.subList(turn.checked, Math.min(files.size(), turn.checked + (int) allowance));
+    private void goOn(Turn turn, @Nullable AttachedFileIO attached) {
+        List<DataFile> files = filesOf(turn, attached);
+        int end = Math.min(files.size(), turn.checked + (int) allowance);
         // If one fails, neither the turn nor the allowance changes, so the next call checks it again.
-        Futures.map(FooterCheck.READERS, due, this::check);
-        allowance -= due.size();
-        turn.checked += due.size();
-        if (turn.checked == files.size()) {
-            // The names of a large table's own files are not worth their memory until their next turn.
-            boolean keeps = !own || files.size() <= FOOTERS_PER_SECOND;
+        check(turn, turn.checked, end, attached);
+        allowance -= end - turn.checked;
+        turn.checked = end;
+        if (end == files.size()) {
+            // The entries of a large manifest are not worth their memory until their next turn.
             turns.remove(pathOf(turn.listing));
-            turns.put(pathOf(turn.listing), new Turn(turn.listing, keeps ? files : null));
+            turns.put(
+                    pathOf(turn.listing),
+                    new Turn(turn.listing, turn.fingerprints, files.size() <= FOOTERS_PER_SECOND ? files : null));
         }
     }
 
-    private Watched check(Watched file) {
-        if (file.fingerprint() == null) {
-            FooterCheck.requireSound(io.newInputFile(file.location(), file.bytes()));
-        } else if (file.fingerprint() != FooterCheck.fingerprint(io.newInputFile(file.location()))) {
-            throw FooterCheck.damaged(file.location());
+    private static List<DataFile> filesOf(Turn turn, @Nullable AttachedFileIO attached) {
+        if (turn.files == null) {
+            turn.files =
+                    attached == null ? turn.listing.bareFiles(DataFile::copyWithoutStats) : turn.listing.wholeFiles();
         }
-        return file;
+        return turn.files;
     }
 
-    private List<Watched> ownIn(Listing listing) {
-        return listing.bareFiles(file -> new Watched(layout.resolve(file.location()), file.fileSizeInBytes(), null));
-    }
-
-    private List<Watched> attachedIn(Listing listing, AttachedFileIO attached) {
-        return listing.wholeFiles().parallelStream()
-                .map(file -> {
-                    String location = layout.resolve(file.location());
-                    int fingerprint = FooterCheck.fingerprint(io.newInputFile(location));
-                    FooterCheck.compare(attached.newInputFile(location), file, attached.fields());
-                    return new Watched(location, file.fileSizeInBytes(), fingerprint);
-                })
-                .toList();
+    private void check(Turn turn, int from, int to, @Nullable AttachedFileIO attached) {
+        List<DataFile> files = filesOf(turn, attached);
+        Futures.map(FooterCheck.READERS, IntStream.range(from, to).boxed().toList(), place -> {
+            DataFile file = files.get(place);
+            String location = layout.resolve(file.location());
+            if (attached == null) {
+                FooterCheck.requireSound(io.newInputFile(location, file.fileSizeInBytes()));
+                return file;
+            }
+            int fingerprint = FooterCheck.fingerprint(new FootersOnce(io).newInputFile(location));
+            if (!turn.fingerprints.containsKey(place)) {
+                FooterCheck.compare(attached.newInputFile(location), file, attached.fields());
+                turn.fingerprints.put(place, fingerprint);
+            } else if (!Objects.equals(turn.fingerprints.get(place), fingerprint)) {
+                throw FooterCheck.damaged(location);
+            }
+            return file;
+        });
     }
 
     private static String pathOf(Listing listing) {

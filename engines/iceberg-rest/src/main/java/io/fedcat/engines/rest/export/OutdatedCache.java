@@ -31,7 +31,7 @@ final class OutdatedCache {
     private record Outdated(ConvertedCopy copy, boolean misleadsFilters) {}
 
     private final Map<String, Optional<Outdated>> known = new HashMap<>();
-    private final Copies copies = new Copies(1, Duration.ofSeconds(1));
+    private final Copies copies = new Copies(1, Duration.ofSeconds(1), Runnable::run);
     private long knownUnderSchema;
 
     Served serve(

@@ -34,6 +34,11 @@ public final class ScanPlanner {
                 dialect);
     }
 
+    /** It rises while a long search makes progress. Any thread may ask. */
+    public long steps() {
+        return tracker.steps();
+    }
+
     /** @param oldestHeld as in {@link SnapshotExporter#export(Table, OptionalLong)} */
     public Plannable prepare(Table table, OptionalLong oldestHeld) {
         Plannable earlier = last;

@@ -1,5 +1,7 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.data.util.Futures;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.stores.iceberg.io.Layout;
@@ -106,11 +108,12 @@ record ServedManifest(
         Map<String, Set<Integer>> unbounded = new ConcurrentHashMap<>();
         Map<String, String> spellings = new ConcurrentHashMap<>();
         AtomicBoolean listsOldFiles = new AtomicBoolean();
-        listing.wholeFiles().parallelStream().forEach(listed -> {
+        Futures.map(FooterCheck.READERS, listing.wholeFiles(), listed -> {
             if (!layout.resolve(listed.location()).equals(listed.location())) {
                 spellings.put(layout.resolve(listed.location()), listed.location());
             }
             AttachedFile file = io.newInputFile(layout.resolve(listed.location()));
+            FooterCheck.compare(file, listed, io.fields());
             Map<FileField, NaNs> floats = io.fields().stream()
                     .filter(field ->
                             field.type().kind() == Kind.FLOAT || field.type().kind() == Kind.DOUBLE)
@@ -139,6 +142,7 @@ record ServedManifest(
             if (!fields.isEmpty()) {
                 unbounded.put(listed.location(), Set.copyOf(fields));
             }
+            return listed;
         });
         return new ServedManifest(
                 listing,
@@ -149,6 +153,23 @@ record ServedManifest(
                 spellings,
                 listsOldFiles.get(),
                 true);
+    }
+
+    /**
+     * For an attached manifest whose files are known to need nothing.
+     *
+     * @param hasDeletes only then do the {@link #spellings} matter
+     */
+    static ServedManifest ofOrdinary(
+            CheckedManifest manifest, Layout layout, List<FileField> fields, boolean listsOldFiles, boolean hasDeletes) {
+        Map<String, String> spellings = new HashMap<>();
+        if (hasDeletes) {
+            manifest.listing().bareFiles(DataFile::location).stream()
+                    .filter(location -> !layout.resolve(location).equals(location))
+                    .forEach(location -> spellings.put(layout.resolve(location), location));
+        }
+        return new ServedManifest(
+                manifest.listing(), manifest.entry(), fields, new TreeMap<>(), new TreeMap<>(), spellings, listsOldFiles, true);
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {

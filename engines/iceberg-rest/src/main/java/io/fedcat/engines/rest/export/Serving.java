@@ -1,5 +1,8 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.parquet.IcebergTypes;
+import org.apache.iceberg.Schema;
+import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.parquet.AttachedFile;
 import io.fedcat.stores.parquet.FileField;
@@ -24,6 +27,21 @@ record Serving(
         boolean hasMisleadingIds,
         boolean isSmall,
         boolean forPython) {
+
+    /**
+     * Whether a large attached store's files are known to be listed as they are.
+     *
+     * @param written the schemas of its manifests. The owner's was at least as wide as each, and at most as wide as the table's.
+     */
+    boolean isSettledBy(OrdinaryFields ordinary, List<Schema> written) {
+        return newIds.isEmpty()
+                && !hasMisleadingIds
+                && fields.stream()
+                        .allMatch(field -> ordinary.ids().contains(field.id())
+                                && written.stream()
+                                        .anyMatch(schema ->
+                                                IcebergTypes.of(field.type()).equals(schema.findType(field.id()))));
+    }
 
     /** Whether an attached file is to be converted. */
     boolean converts(AttachedFile file) {

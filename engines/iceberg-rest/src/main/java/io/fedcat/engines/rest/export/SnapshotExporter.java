@@ -111,6 +111,11 @@ public final class SnapshotExporter {
         return newest.metadata();
     }
 
+    /** It rises while a long search makes progress. Any thread may ask. */
+    public long steps() {
+        return tracker.steps();
+    }
+
     /** Begins to fetch what a later export will need. Any thread may call it, also during an export. */
     public static void expect(Stores stores, Table table) {
         TableCache.homeOf(table).ifPresent(home -> stores.cache(table).expect(table));

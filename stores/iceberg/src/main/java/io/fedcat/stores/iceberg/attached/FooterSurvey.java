@@ -1,5 +1,15 @@
 package io.fedcat.stores.iceberg.attached;
 
+import io.fedcat.stores.parquet.MisreadValues;
+import io.fedcat.stores.parquet.Misreadings;
+import io.fedcat.stores.parquet.ParquetFooter;
+import io.fedcat.stores.parquet.CheckedFile;
+import io.fedcat.stores.parquet.FootersOnce;
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.stores.attach.OrdinaryFields;
+import io.fedcat.data.util.Futures;
+import static java.util.Objects.requireNonNullElse;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.data.error.MissingDataException;
@@ -47,6 +57,8 @@ final class FooterSurvey {
     private final Set<Integer> inEveryFile = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> ids = new ConcurrentHashMap<>();
     private final Set<Integer> unbounded = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> ordinary = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> lacking = ConcurrentHashMap.newKeySet();
     private final Map<Integer, String> misfits = new ConcurrentHashMap<>();
 
     private final NameMapping names;
@@ -60,6 +72,9 @@ final class FooterSurvey {
     /** The manifests of an earlier snapshot, whose files have been checked. */
     private List<Listing> earlier = List.of();
 
+    private Optional<OrdinaryFields> earlierFields = Optional.empty();
+    private boolean isLarge;
+
     FooterSurvey(FileIO io, TableMetadata table) {
         this.io = io;
         this.columns = table.schema().columns();
@@ -68,6 +83,7 @@ final class FooterSurvey {
                         .map(type -> new FileField(column.fieldId(), column.name(), type)))
                 .toList();
         columns.forEach(column -> inEveryFile.add(column.fieldId()));
+        fields.forEach(field -> ordinary.add(field.id()));
         String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         this.hasMapping = json != null;
         try {
@@ -111,7 +127,8 @@ final class FooterSurvey {
     void takeOver(ManifestListPointer found, List<Listing> listings) {
         Map<String, Integer> ofFiles = new HashMap<>(found.ids());
         ofFiles.keySet().removeIf(key -> !FieldNotes.isOfFiles(key));
-        boolean lacksInnerIds = ofFiles.size() == found.ids().size()
+        Optional<OrdinaryFields> surveyed = OrdinaryFields.in(found);
+        boolean lacksInnerIds = ofFiles.size() == found.ids().size() - surveyed.stream().count()
                 && hasMapping
                 && columns.stream().anyMatch(column -> column.type().isNestedType())
                 && ofFiles.keySet().stream()
@@ -124,11 +141,21 @@ final class FooterSurvey {
             ids.putAll(ofFiles);
             unbounded.addAll(found.unbounded());
             earlier = listings;
+            earlierFields = surveyed;
         }
     }
 
     /** Compares the footer of each file with what its manifest says, and returns their rows. */
     long check(List<Listing> listings) {
+        isLarge = isLarge(listings);
+        if (isLarge && !isLarge(earlier)) {
+            // Nothing was noted of so few.
+            earlier = List.of();
+        }
+        if (!earlier.isEmpty()) {
+            ordinary.retainAll(earlierFields.map(OrdinaryFields::ids).orElse(Set.of()));
+            earlierFields.ifPresent(found -> lacking.addAll(found.lacking()));
+        }
         Set<String> before =
                 earlier.stream().map(listing -> listing.manifest().path()).collect(Collectors.toSet());
         Set<String> now =
@@ -148,15 +175,16 @@ final class FooterSurvey {
                         listing.specs().get(listing.manifest().partitionSpecId()))
                 .identitySourceIds();
         List<DataFile> files = listing.wholeFiles();
-        files.parallelStream()
-                .filter(file -> !spared.contains(file.location()))
-                .forEach(file -> check(file, partitioning));
+        Futures.map(
+                FooterCheck.READERS,
+                files.stream().filter(file -> !spared.contains(file.location())).toList(),
+                file -> check(file, partitioning));
         return files.stream().mapToLong(DataFile::recordCount).sum();
     }
 
     /** See {@link ManifestListPointer#ids}. */
     Map<String, Integer> ids() {
-        return ids;
+        return isLarge && !ordinary.isEmpty() ? new OrdinaryFields(ordinary, lacking).addedTo(ids) : ids;
     }
 
     /** See {@link ManifestListPointer#unbounded}. */
@@ -177,9 +205,19 @@ final class FooterSurvey {
         return misfits.get(field);
     }
 
-    private void check(DataFile listed, Set<Integer> partitioning) {
-        InputFile input = io.newInputFile(listed.location());
-        MendedFooter footer = new AttachedFile(input, asOwned, fields).footer();
+    private static boolean isLarge(List<Listing> listings) {
+        return listings.stream()
+                        .map(Listing::manifest)
+                        .flatMap(manifest -> Stream.of(manifest.addedFilesCount(), manifest.existingFilesCount()))
+                        .mapToLong(count -> requireNonNullElse(count, OrdinaryFields.FROM_FILES))
+                        .sum()
+                >= OrdinaryFields.FROM_FILES;
+    }
+
+    private DataFile check(DataFile listed, Set<Integer> partitioning) {
+        InputFile input = new FootersOnce(io).newInputFile(listed.location());
+        AttachedFile file = new AttachedFile(input, asOwned, fields);
+        MendedFooter footer = file.footer();
         expect(listed, "bytes", listed.fileSizeInBytes(), input.getLength());
         expect(listed, "rows", listed.recordCount(), footer.rows());
         Set<Integer> present = footer.fieldIds();
@@ -203,6 +241,46 @@ final class FooterSurvey {
                 .filter(id -> present.contains(id) && footer.misfits().containsKey(id))
                 .forEach(id -> misfits.putIfAbsent(
                         id, listed.location() + " has " + footer.misfits().get(id)));
+        if (isLarge && !ordinary.isEmpty()) {
+            noteOrdinary(listed, file);
+        }
+        return listed;
+    }
+
+    /** It reads no more than the footer, which the file has in memory. */
+    private void noteOrdinary(DataFile listed, AttachedFile file) {
+        MendedFooter mended = file.footer();
+        if (mended.differs() || mended.needsConversion() || !agrees(listed, file)) {
+            ordinary.clear();
+            return;
+        }
+        ordinary.removeAll(mended.misfits().keySet());
+        ordinary.removeAll(mended.unboundedIn(listed));
+        Set<Integer> present = mended.fieldIds();
+        Map<Integer, Long> nans = requireNonNullElse(listed.nanValueCounts(), Map.of());
+        try (CheckedFile opened = CheckedFile.open(file)) {
+            ParquetFooter footer = opened.footer();
+            for (FileField field : fields) {
+                boolean isPresent = present.contains(field.id());
+                if (!isPresent) {
+                    lacking.add(field.id());
+                }
+                if (!Misreadings.areRuledOut(footer, field)
+                        || mended.hasNarrower(field.type().kind())
+                        || (isPresent && MisreadValues.isFloating(field) && nans.getOrDefault(field.id(), 1L) != 0)) {
+                    ordinary.remove(field.id());
+                }
+            }
+        }
+    }
+
+    private boolean agrees(DataFile listed, AttachedFile file) {
+        try {
+            FooterCheck.compare(file, listed, fields);
+            return true;
+        } catch (StoreException forAFrontToReport) {
+            return false;
+        }
     }
 
     private int mappedId(List<String> path) {
