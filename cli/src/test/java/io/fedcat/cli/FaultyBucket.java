@@ -1,5 +1,10 @@
 package io.fedcat.cli;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -55,6 +60,8 @@ final class FaultyBucket implements AutoCloseable {
 
     private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
     private final Map<String, Plan> plans = new ConcurrentHashMap<>();
+    private final Set<String> down = ConcurrentHashMap.newKeySet();
+    private final BlockingQueue<String> requests = new LinkedBlockingQueue<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
 
@@ -77,7 +84,24 @@ final class FaultyBucket implements AutoCloseable {
 
     /** Counts the requests for one top-level directory from now on, and fails the one with this number. */
     void fail(String directory, int request, Fault fault) {
+        down.remove(directory);
         plans.put(directory, new Plan(fault, request, new AtomicInteger()));
+    }
+
+    /** Answers every request for one top-level directory with 500, until it is told to {@link #fail} otherwise. */
+    void goDown(String directory) {
+        down.add(directory);
+    }
+
+    /** The methods of the requests since the last call. That of a listing is LIST. */
+    List<String> takeRequests() {
+        List<String> taken = new ArrayList<>();
+        requests.drainTo(taken);
+        return taken;
+    }
+
+    void deleteAll(String prefix, String part) {
+        objects.keySet().removeIf(key -> key.startsWith(prefix) && key.contains(part));
     }
 
     /** Returns whether a request has failed. */
@@ -114,11 +138,12 @@ final class FaultyBucket implements AutoCloseable {
                 .map(prefix -> URLDecoder.decode(prefix.group(1), UTF_8))
                 .findAny()
                 .orElse(key);
+        requests.add(key.isEmpty() ? "LIST" : exchange.getRequestMethod());
         Plan plan = plans.get(subject.replaceFirst("/.*", ""));
         int late = plan == null ? -1 : plan.seen.incrementAndGet() - plan.request;
         if (plan != null && plan.fault == Fault.REFUSAL && late >= 0) {
             send(exchange, Reply.error(403, "AccessDenied"), false);
-        } else if (plan != null && plan.fault == Fault.ERROR && late == 0) {
+        } else if (down.contains(subject.replaceFirst("/.*", "")) || (plan != null && plan.fault == Fault.ERROR && late == 0)) {
             send(exchange, Reply.error(500, "InternalError"), false);
         } else {
             send(exchange, key.isEmpty() ? list(subject) : answer(exchange, key, sent), late == 0);

@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.FaultyBucket.Fault;
@@ -41,8 +42,12 @@ abstract class OnAFaultyBucket extends OnOneNode {
     static FileIO bucketAsItsOwner() {
         return CatalogUtil.loadFileIO(
                 "org.apache.iceberg.aws.s3.S3FileIO",
-                StoreSettings.ofThisProcess().at(new Location("s3://lake/any")),
+                bucketsSettings(),
                 null);
+    }
+
+    static Map<String, String> bucketsSettings() {
+        return StoreSettings.ofThisProcess().at(new Location("s3://lake/any"));
     }
 
     static String withoutVersion(Run run) {

@@ -36,20 +36,13 @@ public final class SparkEngine implements Engine {
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
     private static final Pattern MASTER = Pattern.compile("spark://127.0.0.1:\\d+");
     private static final int CONCURRENT_QUERIES = 8;
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private final LocalCluster catalog;
     private final Path storeSettings;
     private final Path home;
     private final List<Process> processes = new ArrayList<>();
-    private final PrintWriter queries;
-    private final BufferedReader answers;
-    private CompletableFuture<?> lastAnswerRead = CompletableFuture.completedFuture(null);
+    private final SparkJob job;
     private @Nullable Path viewed;
-
-    record Answer(
-            @Nullable List<List<@Nullable String>> rows,
-            @Nullable String error) {}
 
     public SparkEngine(LocalCluster catalog, Path storeSettings, Path home) throws IOException {
         this.catalog = catalog;
@@ -71,7 +64,7 @@ public final class SparkEngine implements Engine {
                     host,
                     "worker.Worker --cores 2 --memory 1g --webui-port 0 --work-dir %s %s".formatted(worker, master));
         }
-        Process job = start("driver", HostSettings.NEW_YORK, """
+        Process driver = start("driver", HostSettings.NEW_YORK, """
                 SparkSubmit --master %s --jars %s
                 --conf spark.sql.catalog.fedcat=io.fedcat.engines.spark.FedcatCatalog
                 --conf spark.sql.catalog.fedcat.url=%s
@@ -84,28 +77,27 @@ public final class SparkEngine implements Engine {
                         catalog.catalogUrl(),
                         ROOT.resolve("harness/spark/target/sql-lines.jar"),
                         CONCURRENT_QUERIES));
-        this.queries = new PrintWriter(job.outputWriter(UTF_8), true);
-        this.answers = job.inputReader(UTF_8);
+        this.job = new SparkJob(driver, home.resolve("driver.log"));
     }
 
     @Override
     public List<List<@Nullable String>> query(String sql) {
-        return run(TABLE.matcher(sql).replaceAll("fedcat.$1"));
+        return job.run(TABLE.matcher(sql).replaceAll("fedcat.$1"));
     }
 
     @Override
     public List<List<@Nullable String>> queryAt(long version, String sql) {
-        return run(TABLE.matcher(sql).replaceAll("fedcat.$1 VERSION AS OF " + version));
+        return job.run(TABLE.matcher(sql).replaceAll("fedcat.$1 VERSION AS OF " + version));
     }
 
     @Override
     public List<List<@Nullable String>> queryFiles(Path directory, String sql) {
         // Spark runs a job to learn the files' schema, which its users would not repeat for each query.
         if (!directory.equals(viewed)) {
-            run("CREATE OR REPLACE TEMPORARY VIEW files USING parquet OPTIONS (path '%s')".formatted(directory));
+            job.run("CREATE OR REPLACE TEMPORARY VIEW files USING parquet OPTIONS (path '%s')".formatted(directory));
             viewed = directory;
         }
-        return run(TABLE.matcher(sql).replaceAll("files"));
+        return job.run(TABLE.matcher(sql).replaceAll("files"));
     }
 
     private String log(String process) {
@@ -128,29 +120,6 @@ public final class SparkEngine implements Engine {
     @Override
     public String toString() {
         return "Spark";
-    }
-
-    private List<List<@Nullable String>> run(String sql) {
-        CompletableFuture<?> read = new CompletableFuture<>();
-        CompletableFuture<?> earlierAnswersRead;
-        synchronized (this) {
-            queries.println(sql.replace('\n', ' '));
-            earlierAnswersRead = lastAnswerRead;
-            lastAnswerRead = read;
-        }
-        try {
-            earlierAnswersRead.join();
-            String line = requireNonNull(answers.readLine(), () -> "Spark has ended:\n" + log("driver"));
-            Answer answer = JSON.readValue(line, Answer.class);
-            if (answer.rows() == null) {
-                throw new IllegalStateException(answer.error());
-            }
-            return answer.rows();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            read.complete(null);
-        }
     }
 
     private Optional<String> masterUrl() {

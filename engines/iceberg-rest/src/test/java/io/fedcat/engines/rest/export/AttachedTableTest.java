@@ -1,5 +1,9 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.data.error.MissingDataException;
+import io.fedcat.stores.attach.OrdinaryFields;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.iceberg.AppendFiles;
 import static io.fedcat.stores.contract.FileStoreContract.bounds;
 import static io.fedcat.stores.contract.FileStoreContract.scan;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -347,6 +351,49 @@ class AttachedTableTest {
         }
     }
 
+    /** The front looks at the first 32 footers in their turn, and the last file is not among them. */
+    @ParameterizedTest
+    @CsvSource({"1.0, 0, true", "0.0, 0, false", "1.0, 1, false"})
+    void theFootersOfALargeTableAreReadAgainOnlyIfTheAttachmentLeftADoubt(String value, long nans, boolean isSettled)
+            throws Exception {
+        PlainIceberg theirs = doubles("unnest([1.5, 1.0])", AttachedTableTest::withBounds);
+        DataFile first = theirs.table().currentSnapshot().addedDataFiles(new LocalFileIO()).iterator().next();
+        Path data = directory.resolve("theirs/data");
+        AppendFiles all = theirs.table().newAppend();
+        for (int i = 0; i < OrdinaryFields.FROM_FILES; i++) {
+            Path copy = Files.copy(data.resolve("a.parquet"), data.resolve(i + ".parquet"));
+            boolean isLast = i == OrdinaryFields.FROM_FILES - 1;
+            if (isLast && value.equals("0.0")) {
+                editFooter(copy, footer -> chunkOf(footer).unsetStatistics());
+            }
+            all.appendFile(DataFiles.builder(PartitionSpec.unpartitioned())
+                    .withPath(copy.toString())
+                    .withFileSizeInBytes(Files.size(copy))
+                    .withMetrics(new Metrics(2L, null, first.valueCounts(), null, Map.of(1, isLast ? nans : 0L)))
+                    .build());
+        }
+        theirs.table().newDelete().deleteFile(first).commit();
+        all.commit();
+        Table table = tableOver(Stores.inspect(theirs.current().location(), false, null));
+        Files.delete(data.resolve(OrdinaryFields.FROM_FILES - 1 + ".parquet"));
+
+        Throwable failure = catchThrowable(() -> ofLargeTables().export(table));
+
+        assertThat(failure).matches(found -> isSettled ? found == null : found instanceof MissingDataException);
+    }
+
+    private static void withBounds(FileMetaData footer) {
+        chunkOf(footer).setStatistics(new Statistics().setMin_value(bytesOf(1)).setMax_value(bytesOf(1.5)));
+    }
+
+    private static ColumnMetaData chunkOf(FileMetaData footer) {
+        return footer.getRow_groups().get(0).getColumns().get(0).getMeta_data();
+    }
+
+    private static byte[] bytesOf(double value) {
+        return ByteBuffer.allocate(8).order(LITTLE_ENDIAN).putDouble(value).array();
+    }
+
     private SnapshotExporter ofLargeTables() {
         return new SnapshotExporter(stores, Dialect.USUAL, 0);
     }
@@ -390,7 +437,10 @@ class AttachedTableTest {
 
     /** A table with a file store of its own, and the owner's table as its history. */
     private Table tableOver(PlainIceberg theirs) {
-        ExistingTable existing = Stores.inspect(theirs.current().location());
+        return tableOver(Stores.inspect(theirs.current().location()));
+    }
+
+    private Table tableOver(ExistingTable existing) {
         Fixture own = Fixture.of(SourceKind.FILES, directory.resolve("own").toString())
                 .drop("note")
                 .change("id", "delta", "double");

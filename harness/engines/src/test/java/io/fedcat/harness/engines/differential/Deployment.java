@@ -1,5 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
+import io.fedcat.harness.engines.StockSpark;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.client.FedcatClient;
@@ -88,7 +89,21 @@ final class Deployment implements AutoCloseable {
         s3 = new S3Server(dir.resolve("s3"));
     }
 
-    void start() throws Exception {
+    /** Starts only S3, the front and stock Spark. */
+    void startForPlannedScans() throws Exception {
+        FedcatCommand.Running front = startFront();
+        s3.start();
+        frontUrl = "http://" + addressOf(front);
+        Engine spark = new StockSpark(catalog, frontUrl, s3.settings(), dir.resolve("spark"));
+        engines.put(Dialect.SPARK, spark);
+        spark.query("SET TIME ZONE 'America/New_York'");
+    }
+
+    String frontUrl() {
+        return frontUrl;
+    }
+
+    private FedcatCommand.Running startFront() throws IOException {
         FedcatCommand.install(dir.resolve("fedcat"));
         Map<String, String> schemas = Map.of(
                 "schema.registry.url",
@@ -109,6 +124,11 @@ final class Deployment implements AutoCloseable {
 
         FedcatCommand.Running front = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
         services.add(front.process());
+        return front;
+    }
+
+    void start() throws Exception {
+        FedcatCommand.Running front = startFront();
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Callable<Object>> starts = new ArrayList<>(List.of(
                 Executors.callable(kafka::start),

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
  * a table, in hostile settings. {@code README.md} says how to run it with other seeds, and for longer.
  */
 class DifferentialLongIT {
-    private static final Scenario.Options OPTIONS = new Scenario.Options(
+    static final Scenario.Options OPTIONS = new Scenario.Options(
             Long.getLong("differential.seed", 1),
             Integer.getInteger("differential.rounds", 1),
             Integer.getInteger("differential.queries", 8));
@@ -42,6 +42,7 @@ class DifferentialLongIT {
         try (Deployment deployment = new Deployment()) {
             deployment.start();
             List<Setup> setups = Stream.of(Setup.values())
+                    .filter(setup -> setup != Setup.PLANNED_BY_THE_FRONT)
                     .filter(setup -> setup != Setup.BEHIND_THE_FRONT
                             || deployment.throughFront().isPresent()
                             || PythonReaders.areAvailable())

@@ -67,7 +67,8 @@ final class Scenario implements AutoCloseable {
     private final Consumer<String> onDifference;
     private final Random random;
     private final Samples samples;
-    private final TableModel empty = emptyTable();
+    private final Optional<Engine> stockSpark;
+    private final TableModel empty;
     private final TestedTable table;
     private final AnswerChecker checker;
     private List<Query> lastQueries = List.of();
@@ -76,6 +77,9 @@ final class Scenario implements AutoCloseable {
     Scenario(Deployment deployment, Setup setup, Options options, Runnable onStep, Consumer<String> onDifference) {
         this.setup = setup;
         this.throughFront = deployment.throughFront().filter(engine -> setup.isReadThroughFront());
+        this.stockSpark = Optional.ofNullable(deployment.engines().get(Dialect.SPARK))
+                .filter(engine -> setup == Setup.PLANNED_BY_THE_FRONT);
+        this.empty = emptyTable();
         this.options = options;
         this.onStep = onStep;
         this.onDifference = onDifference;
@@ -83,7 +87,7 @@ final class Scenario implements AutoCloseable {
         this.samples = new Samples(random);
         this.table = new TestedTable(deployment, setup, empty, random, samples);
         this.checker = new AnswerChecker(deployment.fedcat(setup.host()), deployment.engines(), setup.table());
-        this.jdbc = setup == Setup.BEHIND_THE_FRONT ? Optional.empty() : Optional.of(deployment.connectJdbc(setup));
+        this.jdbc = setup.isReadOnlyThroughFront() ? Optional.empty() : Optional.of(deployment.connectJdbc(setup));
         this.python = setup.isReadThroughFront() && PythonReaders.areAvailable()
                 ? Optional.of(new PythonChecker(deployment.startPython(setup), checker, setup.table(), options))
                 : Optional.empty();
@@ -120,7 +124,7 @@ final class Scenario implements AutoCloseable {
         check("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
         checkThroughJdbc("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
         checkThroughFront("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
-        throughFront.ifPresent(engine -> table.releaseFrontsPins());
+        throughFront.or(() -> stockSpark).ifPresent(engine -> table.releaseFrontsPins());
         table.releasePin();
         long released = table.cut().version();
         step("writing to the log", table::writeToLog);
@@ -144,7 +148,8 @@ final class Scenario implements AutoCloseable {
     }
 
     private void widenAndSwapNames() {
-        List<SchemaEdit> edits = new ArrayList<>(WIDENINGS);
+        List<SchemaEdit> edits = new ArrayList<>();
+        WIDENINGS.forEach(widen -> edits.add(new SchemaEdit.Widen(widen.column(), typeOf(widen.type().toString()))));
         edits.addAll(swap("up", "down"));
         edits.addAll(swap("big", "TITLE"));
         REUSED_NAMES.forEach(add ->
@@ -181,6 +186,7 @@ final class Scenario implements AutoCloseable {
         CompletableFuture<Void> maintenance =
                 CompletableFuture.runAsync(table::maintainHistory, task -> new Thread(task).start());
         action.run();
+        stockSpark.ifPresent(engine -> table.deleteSome());
 
         List<Query> queries = new ArrayList<>(table.model().columns().equals(columnsBefore) ? lastQueries : List.of());
         if (setup.isCached()) {
@@ -208,7 +214,7 @@ final class Scenario implements AutoCloseable {
     }
 
     private void check(String after, List<Query> generated, TableModel model, OptionalLong version) {
-        if (setup == Setup.BEHIND_THE_FRONT) {
+        if (setup.isReadOnlyThroughFront()) {
             return;
         }
         List<Query> queries = afterAFullScan(generated, model);
@@ -245,6 +251,9 @@ final class Scenario implements AutoCloseable {
         throughFront.ifPresent(engine -> report(
                 after + ", through the front",
                 checker.differencesIn(Dialect.TRINO, engine, afterAFullScan(generated, model), model, version)));
+        stockSpark.ifPresent(engine -> report(
+                after + ", planned by the front",
+                checker.differencesIn(Dialect.SPARK, engine, afterAFullScan(generated, model), model, version)));
         inPython.join();
     }
 
@@ -270,13 +279,17 @@ final class Scenario implements AutoCloseable {
         return new NestedParts(column, model.anyType(column), steps % 3 == 0 ? steps / 3 : -1);
     }
 
-    private static TableModel emptyTable() {
+    private ColumnType typeOf(String text) {
+        return ColumnType.parse(setup == Setup.PLANNED_BY_THE_FRONT ? text.replaceAll("\\btime\\b", "date") : text);
+    }
+
+    private TableModel emptyTable() {
         TableModel table = new TableModel(Map.of(), List.of());
         for (String column : COLUMNS.split(", ", -1)) {
             String[] words = column.split(" ", 2);
-            table = table.add(words[0], ScalarType.parse(words[1]));
+            table = table.add(words[0], typeOf(words[1]));
         }
         return table.add("route", ColumnType.parse(ROUTE.formatted("", "")))
-                .add("cargo", ColumnType.parse(CARGO.formatted("")));
+                .add("cargo", typeOf(CARGO.formatted("")));
     }
 }

@@ -19,7 +19,10 @@ enum Setup {
     /** The local log, SQLite, and fedcat's own files on S3. It alone has a renderer, and is also read through the Iceberg REST front. */
     CACHED_ON_S3(HostSettings.TURKISH_ON_LORD_HOWE, Map.of()),
     /** As {@link #JSON_ON_S3}, but with an attached table that stock engines can be shown. It is read only through the front. */
-    BEHIND_THE_FRONT(HostSettings.NEW_YORK, Map.of());
+    BEHIND_THE_FRONT(HostSettings.NEW_YORK, Map.of()),
+
+    /** The local log, SQLite and files on S3, with deleted rows. Only stock Spark reads it, so it has no {@code time}. */
+    PLANNED_BY_THE_FRONT(HostSettings.NEW_YORK, Map.of());
 
     static final String NAMESPACE = "differential";
 
@@ -47,7 +50,7 @@ enum Setup {
         return switch (this) {
             case LOCAL -> new LayoutSpec(List.of("TITLE", "month(due)"), List.of("price", "small"));
             case CACHED_ON_S3 -> new LayoutSpec(List.of("day(Instant)"), List.of("TITLE", "d38"));
-            case JSON_ON_S3, AVRO_ON_DISK, BEHIND_THE_FRONT -> new LayoutSpec(List.of(), List.of());
+            case JSON_ON_S3, AVRO_ON_DISK, BEHIND_THE_FRONT, PLANNED_BY_THE_FRONT -> new LayoutSpec(List.of(), List.of());
         };
     }
 
@@ -70,11 +73,15 @@ enum Setup {
     }
 
     boolean usesS3() {
-        return this == JSON_ON_S3 || isReadThroughFront();
+        return this == JSON_ON_S3 || this == PLANNED_BY_THE_FRONT || isReadThroughFront();
     }
 
     boolean isReadThroughFront() {
         return this == CACHED_ON_S3 || this == BEHIND_THE_FRONT;
+    }
+
+    boolean isReadOnlyThroughFront() {
+        return this == BEHIND_THE_FRONT || this == PLANNED_BY_THE_FRONT;
     }
 
     boolean isCached() {

@@ -199,6 +199,20 @@ final class TestedTable implements AutoCloseable {
         fedcat.runWithInput(lines, "correct", name, "-");
     }
 
+    /** Kills a random row of each store that has several, by a statement. */
+    void deleteSome() {
+        List<Long> ids = Stream.of(LOG, ROWS, FILES)
+                .map(model::rowsIn)
+                .filter(rows -> rows.size() > 1)
+                .map(rows -> pick(random, rows).id())
+                .toList();
+        fedcat.run(
+                "sql",
+                "DELETE FROM %s WHERE %s IN (%s)"
+                        .formatted(name, KEY, ids.stream().map(String::valueOf).collect(joining(", "))));
+        ids.forEach(id -> model = model.delete(id));
+    }
+
     void fold() {
         assertThat(files().manifests()).as("manifests to fold").isNotEmpty();
         fedcat.run("folder", name, "--once", "--source=files", "--file-mib=0");

@@ -1,5 +1,10 @@
 package io.fedcat.harness.simulation.steps;
 
+import io.fedcat.engines.rest.export.KnownManifests;
+import io.fedcat.engines.rest.export.Dialect;
+import io.fedcat.engines.rest.export.ScanPlanner;
+import io.fedcat.engines.rest.export.Plannable;
+import java.util.Optional;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.harness.simulation.world.Job;
@@ -37,6 +42,8 @@ final class BusyFront implements Step {
                         world.retention().multipliedBy(2))
                 .join();
         SnapshotExporter exporter = new SnapshotExporter(job.stores());
+        ScanPlanner planner = new ScanPlanner(job.stores(), Dialect.USUAL, KnownManifests.NONE);
+        Optional<Plannable> earlier = Optional.empty();
         String lastRead = "";
         for (int load = 0; load < loads; load++) {
             PinnedCut cut = job.client().cut(World.TABLE).join();
@@ -55,6 +62,15 @@ final class BusyFront implements Step {
                         world, job, cut, StockEngine.read(snapshot, cut.table(), job.stores()), "through a busy front");
                 world.trace().count("snapshots of a busy front");
             }
+            // Every third cut is one that the planner has passed over.
+            Optional<Plannable> branch =
+                    load % 3 == 2 ? earlier.flatMap(some -> some.extendedTo(cut.table(), oldestHeld)) : Optional.empty();
+            Plannable planned = branch.orElseGet(() -> planner.prepare(cut.table(), OptionalLong.of(oldestHeld)));
+            if (earlier.filter(some -> some.table().equals(cut.table())).isEmpty()) {
+                Query.judge(
+                        world, job, cut, StockEngine.read(planned, cut.table(), job.stores()), "as a front plans it");
+            }
+            earlier = Optional.of(planned);
             job.sleep(pause);
         }
     }

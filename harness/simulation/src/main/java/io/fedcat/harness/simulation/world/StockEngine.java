@@ -1,5 +1,7 @@
 package io.fedcat.harness.simulation.world;
 
+import io.fedcat.engines.splits.Filter;
+import io.fedcat.engines.rest.export.Plannable;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Row;
@@ -40,22 +42,34 @@ import org.apache.iceberg.io.OutputFile;
 
 /** Reads what a snapshot's manifests list, less its deletes. It knows nothing of the cut's bounds or dead files. */
 public final class StockEngine {
-    private final TableMetadata metadata;
-    private final FileIO io = new LocalFiles();
+    private static final FileIO IO = new LocalFiles();
 
-    private StockEngine(TableMetadata metadata) {
-        this.metadata = metadata;
+    /** @param deletes the numbers of the deleted rows, by their files' paths */
+    private record Plan(List<DataFile> files, Map<String, Set<Long>> deletes) {}
+
+    private interface Planning {
+        Plan plan() throws IOException;
     }
 
+    private StockEngine() {}
+
     public static Sighting read(TableMetadata metadata, Table table, Stores stores) {
+        return read(() -> new Plan(files(metadata), deletes(metadata)), metadata.metadataFileLocation(), table, stores);
+    }
+
+    /** Likewise, where the front plans the scan. */
+    public static Sighting read(Plannable snapshot, Table table, Stores stores) {
+        return read(() -> planOf(snapshot), "a plan", table, stores);
+    }
+
+    private static Sighting read(Planning planning, String what, Table table, Stores stores) {
         Sighting seen =
                 new Sighting(table.schema().columns().stream().map(Column::name).toList());
         String home = TableCache.homeOf(table).orElseThrow().name();
-        StockEngine engine = new StockEngine(metadata);
         try {
-            Map<String, Set<Long>> deletes = engine.deletes();
-            for (DataFile file : engine.files()) {
-                Set<Long> deleted = deletes.getOrDefault(file.path(), Set.of());
+            Plan plan = planning.plan();
+            for (DataFile file : plan.files()) {
+                Set<Long> deleted = plan.deletes().getOrDefault(file.path(), Set.of());
                 try (RowReader rows = TableScan.of(table)
                         .stored(stores, new Split.OfFile(home, file))
                         .rows()) {
@@ -68,15 +82,28 @@ public final class StockEngine {
                 }
             }
         } catch (IOException | NotFoundException | StoreException e) {
-            seen.failed(new StoreException("could not read " + metadata.metadataFileLocation(), e));
+            seen.failed(new StoreException("could not read " + what, e));
         }
         return seen;
     }
 
-    private List<DataFile> files() throws IOException {
+    private static Plan planOf(Plannable snapshot) throws IOException {
+        List<Plannable.Task> tasks = new ArrayList<>();
+        snapshot.plan(Filter.ANY_ROW, tasks::add);
+        Plan plan = new Plan(new ArrayList<>(), new HashMap<>());
+        for (Plannable.Task task : tasks) {
+            plan.files().add(new DataFile(task.path(), task.rows(), task.bytes(), Map.of()));
+            if (task.deletes() != null) {
+                read(task.deletes(), plan.deletes());
+            }
+        }
+        return plan;
+    }
+
+    private static List<DataFile> files(TableMetadata metadata) throws IOException {
         List<DataFile> files = new ArrayList<>();
-        for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(io)) {
-            try (var listed = ManifestFiles.read(manifest, io, metadata.specsById())) {
+        for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(IO)) {
+            try (var listed = ManifestFiles.read(manifest, IO, metadata.specsById())) {
                 listed.forEach(file ->
                         files.add(new DataFile(file.location(), file.recordCount(), file.fileSizeInBytes(), Map.of())));
             }
@@ -84,22 +111,21 @@ public final class StockEngine {
         return files;
     }
 
-    private Map<String, Set<Long>> deletes() throws IOException {
+    private static Map<String, Set<Long>> deletes(TableMetadata metadata) throws IOException {
         Map<String, Set<Long>> deletes = new HashMap<>();
-        for (ManifestFile manifest : metadata.currentSnapshot().deleteManifests(io)) {
-            try (var listed = ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById())) {
+        for (ManifestFile manifest : metadata.currentSnapshot().deleteManifests(IO)) {
+            try (var listed = ManifestFiles.readDeleteManifest(manifest, IO, metadata.specsById())) {
                 for (DeleteFile file : listed) {
-                    read(
-                            file,
-                            (path, row) -> deletes.computeIfAbsent(path, none -> new HashSet<>())
-                                    .add(row));
+                    read(file, deletes);
                 }
             }
         }
         return deletes;
     }
 
-    private void read(DeleteFile file, BiConsumer<String, Long> deleted) throws IOException {
+    private static void read(DeleteFile file, Map<String, Set<Long>> into) throws IOException {
+        BiConsumer<String, Long> deleted =
+                (path, row) -> into.computeIfAbsent(path, none -> new HashSet<>()).add(row);
         if (file.format() == FileFormat.PUFFIN) {
             int from = Math.toIntExact(file.contentOffset());
             byte[] blob = Arrays.copyOfRange(
@@ -113,7 +139,7 @@ public final class StockEngine {
                 new FileField(MetadataColumns.DELETE_FILE_PATH.fieldId(), "file_path", ColumnType.parse("string")),
                 new FileField(MetadataColumns.DELETE_FILE_POS.fieldId(), "pos", ColumnType.parse("long"))));
         DataFile listed = new DataFile(file.location(), file.recordCount(), file.fileSizeInBytes(), Map.of());
-        for (Row row : ParquetReader.open(io, listed, fields).rows().toList()) {
+        for (Row row : ParquetReader.open(IO, listed, fields).rows().toList()) {
             deleted.accept((String) Objects.requireNonNull(row.get(0)), (Long) Objects.requireNonNull(row.get(1)));
         }
     }
