@@ -50,7 +50,7 @@ class FrontRequestsIT extends OnAFaultyBucket {
     void createATableWithAFile() throws IOException {
         String definition = """
                 {table: %s, columns: [{name: id, type: long}, {name: weight, type: double}],
-                 sources: [{name: log, kind: log, location: '%s', lanes: 2}, {name: files, kind: files, location: 's3://lake/%s/files'}]}
+                 sources: [{name: log, kind: log, location: '%s', lanes: 1}, {name: files, kind: files, location: 's3://lake/%s/files'}]}
                 """.formatted(table, dir.resolve(name), name);
         run("table create -f", Files.writeString(dir.resolve(name + ".yaml"), definition))
                 .text();

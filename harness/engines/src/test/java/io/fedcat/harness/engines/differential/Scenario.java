@@ -209,7 +209,7 @@ final class Scenario implements AutoCloseable {
 
     private List<Query> newQueries(TableModel model) {
         return Stream.generate(new QueryGenerator(random, samples, model, true)::next)
-                .limit(setup == Setup.BEHIND_THE_FRONT ? half(options.queries()) : options.queries())
+                .limit(setup.isReadOnlyThroughFront() ? half(options.queries()) : options.queries())
                 .toList();
     }
 
