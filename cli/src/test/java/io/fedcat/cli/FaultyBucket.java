@@ -1,10 +1,5 @@
 package io.fedcat.cli;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,13 +11,18 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -143,7 +143,8 @@ final class FaultyBucket implements AutoCloseable {
         int late = plan == null ? -1 : plan.seen.incrementAndGet() - plan.request;
         if (plan != null && plan.fault == Fault.REFUSAL && late >= 0) {
             send(exchange, Reply.error(403, "AccessDenied"), false);
-        } else if (down.contains(subject.replaceFirst("/.*", "")) || (plan != null && plan.fault == Fault.ERROR && late == 0)) {
+        } else if (down.contains(subject.replaceFirst("/.*", ""))
+                || (plan != null && plan.fault == Fault.ERROR && late == 0)) {
             send(exchange, Reply.error(500, "InternalError"), false);
         } else {
             send(exchange, key.isEmpty() ? list(subject) : answer(exchange, key, sent), late == 0);

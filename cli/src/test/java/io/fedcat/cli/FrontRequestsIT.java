@@ -1,10 +1,10 @@
 package io.fedcat.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fedcat.cli.FaultyBucket.Fault;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.engines.rest.IcebergRestServer;
@@ -76,7 +76,10 @@ class FrontRequestsIT extends OnAFaultyBucket {
             ingest(id);
             bucket.takeRequests();
             Table changed = load(iceberg);
-            assertThat(bucket.takeRequests()).doesNotContain("LIST").filteredOn("PUT"::equals).hasSize(4);
+            assertThat(bucket.takeRequests())
+                    .doesNotContain("LIST")
+                    .filteredOn("PUT"::equals)
+                    .hasSize(4);
 
             load(iceberg);
             assertThat(bucket.takeRequests()).doesNotContain("LIST", "PUT");
@@ -91,7 +94,8 @@ class FrontRequestsIT extends OnAFaultyBucket {
         delete(5);
         assertThat(tasks(load(iceberg), Expressions.greaterThan("id", 3)))
                 .singleElement()
-                .matches(task -> task.file().recordCount() == 2 && task.deletes().isEmpty());
+                .matches(
+                        task -> task.file().recordCount() == 2 && task.deletes().isEmpty());
 
         bucket.deleteAll(name + "/", "/cache/");
 
@@ -156,7 +160,9 @@ class FrontRequestsIT extends OnAFaultyBucket {
         assertThatThrownBy(() -> planned.newScan().planFiles()).hasMessageContaining("names its one snapshot");
 
         for (String body : List.of("", "[", "{\"snapshot-id\":999999}", "{\"snapshot-id\":-1}", "{\"filter\":7}")) {
-            assertThat(send(request("/plan").POST(HttpRequest.BodyPublishers.ofString(body)).build())
+            assertThat(send(request("/plan")
+                                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                                    .build())
                             .statusCode())
                     .as(body)
                     .isEqualTo(422);
@@ -176,7 +182,9 @@ class FrontRequestsIT extends OnAFaultyBucket {
     }
 
     private static long rowsIn(JsonNode files) {
-        return files.findValues("record-count").stream().mapToLong(JsonNode::asLong).sum();
+        return files.findValues("record-count").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
     }
 
     private static long liveRows(Table loaded, Expression filter) throws IOException {
@@ -186,7 +194,8 @@ class FrontRequestsIT extends OnAFaultyBucket {
                     .isEqualTo(task.file().fileSizeInBytes());
             rows += task.file().recordCount();
             for (DeleteFile deletes : task.deletes()) {
-                assertThat(loaded.io().newInputFile(deletes.location()).exists()).isTrue();
+                assertThat(loaded.io().newInputFile(deletes.location()).exists())
+                        .isTrue();
                 rows -= deletes.recordCount();
             }
         }

@@ -1,6 +1,5 @@
 package io.fedcat.cli;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.FaultyBucket.Fault;
@@ -8,6 +7,7 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Map;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.io.FileIO;
 import org.junit.jupiter.api.AfterAll;
@@ -40,10 +40,7 @@ abstract class OnAFaultyBucket extends OnOneNode {
     }
 
     static FileIO bucketAsItsOwner() {
-        return CatalogUtil.loadFileIO(
-                "org.apache.iceberg.aws.s3.S3FileIO",
-                bucketsSettings(),
-                null);
+        return CatalogUtil.loadFileIO("org.apache.iceberg.aws.s3.S3FileIO", bucketsSettings(), null);
     }
 
     static Map<String, String> bucketsSettings() {

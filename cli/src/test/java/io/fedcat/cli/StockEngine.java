@@ -1,6 +1,5 @@
 package io.fedcat.cli;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** An engine in a process of its own, with nothing of fedcat's on its class path. Its catalog {@code fedcat} is the front. */
 abstract class StockEngine {
@@ -63,7 +63,8 @@ abstract class StockEngine {
                 "-Dspark.sql.shuffle.partitions=2",
                 "-Dspark.sql.catalog.format2.header.fedcat-format-version=2",
                 "-Dspark.sql.catalog.planned_format2.header.fedcat-format-version=2"));
-        PLANNED_CATALOGS.forEach(name -> options.add("-Dspark.sql.catalog.%s.header.fedcat-planning=front".formatted(name)));
+        PLANNED_CATALOGS.forEach(
+                name -> options.add("-Dspark.sql.catalog.%s.header.fedcat-planning=front".formatted(name)));
         for (String name : ALL_CATALOGS) {
             String prefix = "-Dspark.sql.catalog." + name;
             options.add(prefix + "=org.apache.iceberg.spark.SparkCatalog");

@@ -27,8 +27,8 @@ final class Headers {
         String agent = String.valueOf(request.getHeader(HttpHeaders.USER_AGENT));
         String client = String.valueOf(request.getHeader("X-Client-Version"));
         boolean isOldJava = OLD_JAVA_CLIENT.matcher(client).lookingAt();
-        boolean isRecent = isRecentJava(client)
-                || RECENT_PYICEBERG.matcher(agent).lookingAt();
+        boolean isRecent =
+                isRecentJava(client) || RECENT_PYICEBERG.matcher(agent).lookingAt();
         String format = request.getHeader(FORMAT_HEADER);
         if (format != null && !format.matches("[23]")) {
             throw ErrorCode.MALFORMED.exception(
@@ -46,8 +46,10 @@ final class Headers {
         return "allow".equalsIgnoreCase(request.getHeader(header));
     }
 
-    // With the header, a load waits for no upload and the engine reads no manifest. It is off because only Spark 4.1 names the
-    // snapshot that it scans, and because metadata tables then fail. Turn it on for that Spark, on tables that are busy or have
+    // With the header, a load waits for no upload and the engine reads no manifest. It is off because only Spark 4.1
+    // names the
+    // snapshot that it scans, and because metadata tables then fail. Turn it on for that Spark, on tables that are busy
+    // or have
     // many files. See journal/decisions/the-front-plans-the-scan.md.
     static boolean wantsPlans(HttpServerRequest request) {
         String planning = request.getHeader(ScanRequest.HEADER);
@@ -61,6 +63,7 @@ final class Headers {
     }
 
     private static boolean isRecentJava(String client) {
-        return JAVA_CLIENT.matcher(client).lookingAt() && !OLD_JAVA_CLIENT.matcher(client).lookingAt();
+        return JAVA_CLIENT.matcher(client).lookingAt()
+                && !OLD_JAVA_CLIENT.matcher(client).lookingAt();
     }
 }

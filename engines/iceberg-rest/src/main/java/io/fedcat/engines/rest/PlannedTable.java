@@ -74,7 +74,8 @@ final class PlannedTable implements KeptTable {
             Table table, LongSupplier oldestHeld, Supplier<CompletableFuture<Table>> cutAgain) {
         note(table, oldestHeld, cutAgain);
         if (newest == null || newest.version < table.changedAt() || newest.reply.isCompletedExceptionally()) {
-            newest = new Described(table.changedAt(), CompletableFuture.supplyAsync(() -> describe.apply(table), threads));
+            newest = new Described(
+                    table.changedAt(), CompletableFuture.supplyAsync(() -> describe.apply(table), threads));
         }
         return newest.reply;
     }
@@ -98,12 +99,13 @@ final class PlannedTable implements KeptTable {
         return queue.isStuckFor(patience);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Requests that share an export get the same future.
     private Loaded note(Table table, LongSupplier oldestHeld, Supplier<CompletableFuture<Table>> cutAgain) {
         forgetOld();
         CompletableFuture<Plannable> queued = queue.request(table, oldestHeld, cutAgain);
         return recent.compute(
                 table.changedAt(),
-                (version, known) -> known != null && known.queued.equals(queued)
+                (version, known) -> known != null && known.queued == queued
                         ? known
                         : new Loaded(table, nanoClock.getAsLong(), oldestHeld, queued));
     }

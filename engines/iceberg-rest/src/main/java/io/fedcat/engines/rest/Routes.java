@@ -1,20 +1,16 @@
 package io.fedcat.engines.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.fedcat.engines.rest.plan.ScanRequest;
-import io.fedcat.model.table.Table;
-import java.util.function.Supplier;
-import java.util.function.LongSupplier;
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.client.PinnedCut;
 import io.fedcat.engines.rest.export.Dialect;
-import io.fedcat.engines.rest.export.PyIcebergFault;
 import io.fedcat.engines.rest.export.SnapshotExporter;
+import io.fedcat.engines.rest.plan.ScanRequest;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Table;
 import io.netty.util.NetUtil;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -26,13 +22,13 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.net.HostAndPort;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.Endpoint;
@@ -47,8 +43,8 @@ final class Routes implements Handler<HttpServerRequest> {
     private static final long TIMEOUT_SECONDS = 60;
 
     /** fedcat's names need no escapes, so a segment that has any names nothing. */
-    private static final Pattern NAMESPACES =
-            Pattern.compile("/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+)(?<plan>/plan)?)?)?)?");
+    private static final Pattern NAMESPACES = Pattern.compile(
+            "/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+)(?<plan>/plan)?)?)?)?");
 
     private static final int LONGEST_BODY = 1 << 20;
 
@@ -60,7 +56,7 @@ final class Routes implements Handler<HttpServerRequest> {
                     Endpoint.V1_LIST_TABLES,
                     Endpoint.V1_LOAD_TABLE,
                     Endpoint.V1_TABLE_EXISTS,
- Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN))
+                    Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN))
             .build());
 
     private final Callers callers;
@@ -152,21 +148,23 @@ final class Routes implements Handler<HttpServerRequest> {
             TableReference reference,
             boolean allowsNegativeZero,
             Dialect dialect,
- boolean toPlan,
+            boolean toPlan,
             RequestMemory.Account account) {
         return caller.cut(reference)
                 .thenCompose(cut -> {
                     account.raiseTo(
                             Footprint.ofRequest(cut.table()), cut.table().name());
                     LongSupplier held = oldestHeld(caller, reference, cut);
-                    Supplier<CompletableFuture<Table>> again = () -> caller.cut(reference).thenApply(PinnedCut::table);
+                    Supplier<CompletableFuture<Table>> again =
+                            () -> caller.cut(reference).thenApply(PinnedCut::table);
                     boolean exactly = reference.version() != null;
                     return toPlan
                             ? snapshots.loadToPlan(cut.table(), held, again, exactly, dialect)
                             : snapshots
                                     .load(cut.table(), held, again, exactly, dialect)
-                                    .thenApply(bodies ->
-                                            allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual());
+                                    .thenApply(bodies -> allowsNegativeZero
+                                            ? bodies.allowingNegativeZero().get()
+                                            : bodies.usual());
                 })
                 .thenApply(body -> new Reply(200, body));
     }

@@ -1,27 +1,27 @@
 package io.fedcat.engines.rest;
 
-import io.fedcat.engines.rest.plan.ScanRequest;
-import io.fedcat.engines.rest.plan.PlanReply;
-import io.fedcat.engines.rest.export.ScanPlanner;
-import io.fedcat.engines.rest.export.Plannable;
-import io.fedcat.model.error.ErrorCode;
-import org.apache.iceberg.rest.RESTCatalogProperties;
-import java.util.function.Function;
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.engines.rest.export.Dialect;
 import io.fedcat.engines.rest.export.KnownManifests;
+import io.fedcat.engines.rest.export.Plannable;
+import io.fedcat.engines.rest.export.ScanPlanner;
 import io.fedcat.engines.rest.export.SnapshotExporter;
+import io.fedcat.engines.rest.plan.PlanReply;
+import io.fedcat.engines.rest.plan.ScanRequest;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -173,15 +173,20 @@ final class Snapshots implements AutoCloseable {
 
     private ExportQueue<Replies> newExports(Dialect dialect) {
         SnapshotExporter exporter = new SnapshotExporter(stores, dialect, manifests);
-        return newQueue(exporter::steps, (table, oldestHeld) -> exporter.export(table, oldestHeld)
-                .thenApply(metadata -> new Replies(
-                        json(metadata, Map.of()), () -> json(SnapshotExporter.allowingNegativeZero(metadata), Map.of()))));
+        return newQueue(
+                exporter::steps,
+                (table, oldestHeld) -> exporter.export(table, oldestHeld)
+                        .thenApply(metadata -> new Replies(
+                                json(metadata, Map.of()),
+                                () -> json(SnapshotExporter.allowingNegativeZero(metadata), Map.of()))));
     }
 
     private PlannedTable newPlans(Dialect dialect) {
         ScanPlanner planner = new ScanPlanner(stores, dialect, manifests);
         return new PlannedTable(
-                newQueue(planner::steps, (table, oldestHeld) -> CompletableFuture.completedFuture(planner.prepare(table, oldestHeld))),
+                newQueue(
+                        planner::steps,
+                        (table, oldestHeld) -> CompletableFuture.completedFuture(planner.prepare(table, oldestHeld))),
                 table -> json(ScanPlanner.describe(stores, table, dialect), PLANNED_BY_THE_FRONT),
                 table -> new ScanPlanner(stores, dialect, manifests).prepare(table, OptionalLong.empty()),
                 threads,
@@ -212,7 +217,9 @@ final class Snapshots implements AutoCloseable {
     }
 
     private static byte[] json(TableMetadata metadata, Map<String, String> config) {
-        return Reply.json(
-                LoadTableResponse.builder().withTableMetadata(metadata).addAllConfig(config).build());
+        return Reply.json(LoadTableResponse.builder()
+                .withTableMetadata(metadata)
+                .addAllConfig(config)
+                .build());
     }
 }

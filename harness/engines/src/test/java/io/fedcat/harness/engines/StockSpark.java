@@ -1,7 +1,7 @@
 package io.fedcat.harness.engines;
 
-import io.fedcat.local.Jvm;
 import io.fedcat.local.Exits;
+import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import java.io.File;
 import java.io.IOException;

@@ -1,8 +1,6 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.data.util.Futures;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.parquet.Copy;
@@ -15,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.OriginColumns;
@@ -15,6 +14,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.iceberg.IcebergStore;
 import io.fedcat.stores.parquet.FileField;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**

@@ -1,8 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.data.util.SharedThreads;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -10,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Projection;
+import io.fedcat.data.util.SharedThreads;
 import io.fedcat.engines.rest.export.MisreadValueFinder.Misread;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -37,6 +35,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -128,7 +128,7 @@ final class ContentsFinder {
                 schema,
                 manifests,
                 copies,
- copiedBytes,
+                copiedBytes,
                 present,
                 misfits,
                 listsOldFiles || old.listsOldFiles(),
@@ -185,7 +185,11 @@ final class ContentsFinder {
      * @param lengths is given the length of each of those
      */
     private List<ExportedManifest> copiesOf(
-            List<ServedManifest> served, IcebergStore store, long schemaId, Map<String, String> paths, Map<String, Long> lengths) {
+            List<ServedManifest> served,
+            IcebergStore store,
+            long schemaId,
+            Map<String, String> paths,
+            Map<String, Long> lengths) {
         if (served.isEmpty()) {
             return List.of();
         }
@@ -232,11 +236,13 @@ final class ContentsFinder {
                 .filter(source -> source.kind() == SourceKind.FILES)
                 .toList();
         sources.keySet()
-                .retainAll(
-                        fileStores.stream().map(source -> open(stores, table, source)).toList());
+                .retainAll(fileStores.stream()
+                        .map(source -> open(stores, table, source))
+                        .toList());
         return fileStores.stream()
                 .map(source -> sources.computeIfAbsent(
-                                open(stores, table, source), store -> new ExportedSource(store, store.io(), forPython, shared, steps))
+                                open(stores, table, source),
+                                store -> new ExportedSource(store, store.io(), forPython, shared, steps))
                         .export(
                                 source.files(),
                                 Projection.all(table, source),

@@ -128,8 +128,8 @@ final class ContentsTracker {
             if (areDeathsUnlikely(checked, table)) {
                 onGuess.accept(guess);
             }
-            Futures.await(
-                    uploads.durable(guess.written().stream().map(piece -> piece.file().path())));
+            Futures.await(uploads.durable(
+                    guess.written().stream().map(piece -> piece.file().path())));
             return guess.withDeathsSince(from, stores);
         } catch (StoreException e) {
             LOG.log(System.Logger.Level.DEBUG, () -> "Could not extend the snapshot of " + table.name(), e);

@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.Optional;
 import io.fedcat.stores.iceberg.metadata.NextSnapshot;
 import io.fedcat.stores.iceberg.metadata.PositionDeletes;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.DeleteFile;

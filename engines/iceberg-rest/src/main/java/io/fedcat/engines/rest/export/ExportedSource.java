@@ -1,10 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.parquet.FooterCheck;
-import io.fedcat.stores.parquet.FootersOnce;
-import io.fedcat.stores.attach.ManifestListPointer;
-import io.fedcat.stores.attach.OrdinaryFields;
-import java.util.concurrent.atomic.AtomicLong;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.util.Futures;
@@ -13,6 +8,8 @@ import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
+import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.stores.iceberg.IcebergStore;
 import io.fedcat.stores.iceberg.MisreadFiles;
 import io.fedcat.stores.iceberg.attached.AttachedFiles;
@@ -23,6 +20,8 @@ import io.fedcat.stores.iceberg.metadata.Ranges;
 import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
 import io.fedcat.stores.parquet.AttachedFileIO;
 import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.stores.parquet.FootersOnce;
 import io.fedcat.stores.parquet.MisfitFileException;
 import io.fedcat.stores.parquet.MisreadRows;
 import io.fedcat.stores.parquet.MisreadValues;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -191,8 +191,9 @@ final class ExportedSource {
         List<FileField> fields = serving.fields();
         AttachedFileIO attached = isAttached() ? attachedFiles.ioFor(Objects.requireNonNull(snapshot), fields) : null;
         footers.check(manifests.stream().map(CheckedManifest::listing).toList(), attached, serving.isSmall(), isFrugal);
-        List<MisreadValueFinder.Misread> misreadValues =
-                attached == null ? judge(source, io, null, columns, manifests, written) : judgeAttached(source, attached, columns, manifests, written);
+        List<MisreadValueFinder.Misread> misreadValues = attached == null
+                ? judge(source, io, null, columns, manifests, written)
+                : judgeAttached(source, attached, columns, manifests, written);
 
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ServedManifest> replaced = new ArrayList<>();
@@ -219,7 +220,8 @@ final class ExportedSource {
             requireNoneMisread(source, files, columns, manifests, written);
         }
         List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, columns, manifests);
-        manifests.forEach(manifest -> served.computeIfAbsent(manifest.path(), unknown -> inPlaceOf(manifest, attached)));
+        manifests.forEach(
+                manifest -> served.computeIfAbsent(manifest.path(), unknown -> inPlaceOf(manifest, attached)));
         return misreadValues;
     }
 
@@ -236,15 +238,22 @@ final class ExportedSource {
         Optional<ManifestListPointer> pointer =
                 ManifestListPointer.parse(Objects.requireNonNull(snapshot).metadata());
         // Files that have sums are compared with them as they are opened, and so each is opened.
-        Optional<OrdinaryFields> ordinary =
-                pointer.filter(found -> found.sums() == null || found.sums().isEmpty()).flatMap(OrdinaryFields::in).filter(found -> serving.isSettledBy(found, written));
+        Optional<OrdinaryFields> ordinary = pointer.filter(
+                        found -> found.sums() == null || found.sums().isEmpty())
+                .flatMap(OrdinaryFields::in)
+                .filter(found -> serving.isSettledBy(found, written));
         if (ordinary.isPresent()) {
-            boolean listsOldFiles =
-                    serving.fields().stream().map(FileField::id).anyMatch(ordinary.get().lacking()::contains);
+            boolean listsOldFiles = serving.fields().stream()
+                    .map(FileField::id)
+                    .anyMatch(ordinary.get().lacking()::contains);
             manifests.forEach(manifest -> served.computeIfAbsent(
                     manifest.path(),
                     unknown -> Optional.of(ServedManifest.ofOrdinary(
-                            manifest, layout, serving.fields(), listsOldFiles, pointer.orElseThrow().hasDeletes()))));
+                            manifest,
+                            layout,
+                            serving.fields(),
+                            listsOldFiles,
+                            pointer.orElseThrow().hasDeletes()))));
             return List.of();
         }
         Map<Boolean, List<CheckedManifest>> byKnown =

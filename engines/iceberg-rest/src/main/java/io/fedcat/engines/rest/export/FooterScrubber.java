@@ -1,20 +1,20 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.parquet.FootersOnce;
-import org.apache.iceberg.DataFile;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.util.Futures;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.parquet.AttachedFileIO;
 import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.stores.parquet.FootersOnce;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 

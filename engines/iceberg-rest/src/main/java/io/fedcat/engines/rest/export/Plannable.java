@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Projection;
@@ -13,6 +12,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.TableCache;
+import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.parquet.Copy;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The files of one cut, for callers who let the front plan their scans. It has no manifests. It is safe for any thread. */
 public final class Plannable {
     /** @param deletes names the file's dead rows, if it has any */
-    public record Task(String path, long bytes, long rows, @Nullable DeleteFile deletes) {}
+    public record Task(
+            String path, long bytes, long rows, @Nullable DeleteFile deletes) {}
 
     private final Stores stores;
     private final Dialect dialect;
@@ -48,7 +49,8 @@ public final class Plannable {
                     suffix -> uploads.newOutputFile(
                             contents.base().store().icebergCache().newFile(version(), suffix)));
         } catch (IOException e) {
-            throw new StoreException("could not write the deletes of " + contents.table().name(), e);
+            throw new StoreException(
+                    "could not write the deletes of " + contents.table().name(), e);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.fedcat.engines.rest.export;
 
-import org.apache.iceberg.TableMetadata;
 import io.fedcat.data.row.Projection;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import java.util.OptionalLong;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link SnapshotExporter} is to other callers, for those who let the front plan their scans. One thread at a time may use it. */
@@ -43,10 +43,11 @@ public final class ScanPlanner {
     public Plannable prepare(Table table, OptionalLong oldestHeld) {
         Plannable earlier = last;
         last = null;
-        SnapshotContents contents =
-                earlier == null || oldestHeld.isEmpty() || tracker.uploads().durable().isCompletedExceptionally()
-                        ? null
-                        : tracker.extend(table, oldestHeld.getAsLong(), guess -> {});
+        SnapshotContents contents = earlier == null
+                        || oldestHeld.isEmpty()
+                        || tracker.uploads().durable().isCompletedExceptionally()
+                ? null
+                : tracker.extend(table, oldestHeld.getAsLong(), guess -> {});
         DeleteFiles deletes;
         if (contents != null
                 && earlier != null

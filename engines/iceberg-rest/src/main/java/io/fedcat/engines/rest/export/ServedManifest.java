@@ -1,8 +1,7 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.parquet.FooterCheck;
-import io.fedcat.data.util.Futures;
 import io.fedcat.data.error.NotExportableException;
+import io.fedcat.data.util.Futures;
 import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
@@ -12,6 +11,7 @@ import io.fedcat.stores.parquet.AttachedFileIO;
 import io.fedcat.stores.parquet.Copy;
 import io.fedcat.stores.parquet.Copy.Stored;
 import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.FooterCheck;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -161,7 +161,11 @@ record ServedManifest(
      * @param hasDeletes only then do the {@link #spellings} matter
      */
     static ServedManifest ofOrdinary(
-            CheckedManifest manifest, Layout layout, List<FileField> fields, boolean listsOldFiles, boolean hasDeletes) {
+            CheckedManifest manifest,
+            Layout layout,
+            List<FileField> fields,
+            boolean listsOldFiles,
+            boolean hasDeletes) {
         Map<String, String> spellings = new HashMap<>();
         if (hasDeletes) {
             manifest.listing().bareFiles(DataFile::location).stream()
@@ -169,7 +173,14 @@ record ServedManifest(
                     .forEach(location -> spellings.put(layout.resolve(location), location));
         }
         return new ServedManifest(
-                manifest.listing(), manifest.entry(), fields, new TreeMap<>(), new TreeMap<>(), spellings, listsOldFiles, true);
+                manifest.listing(),
+                manifest.entry(),
+                fields,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                spellings,
+                listsOldFiles,
+                true);
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {

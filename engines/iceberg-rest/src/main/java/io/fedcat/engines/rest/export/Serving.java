@@ -1,15 +1,15 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.parquet.IcebergTypes;
-import org.apache.iceberg.Schema;
-import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.stores.parquet.AttachedFile;
 import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.IcebergTypes;
 import io.fedcat.stores.parquet.MendedFooter;
 import io.fedcat.stores.parquet.Misreadings;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.Schema;
 
 /**
  * All that decides what is listed for one file store's manifests.

@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.parquet.Copy;
 import io.fedcat.data.row.Projection;
 import io.fedcat.engines.rest.export.MisreadValueFinder.Misread;
 import io.fedcat.model.table.Source;
@@ -11,6 +10,7 @@ import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.core.cache.Cover;
 import io.fedcat.stores.core.cache.CoverExtension;
 import io.fedcat.stores.iceberg.IcebergStore;
+import io.fedcat.stores.parquet.Copy;
 import io.fedcat.stores.parquet.FileField;
 import java.time.Duration;
 import java.util.HashSet;
@@ -72,7 +72,7 @@ record SnapshotContents(
                     schema,
                     all,
                     copies,
- copiedBytes,
+                    copiedBytes,
                     cachedCopies,
                     misfits,
                     listsOldFiles,

@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.ArrayList;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.util.Futures;
@@ -9,9 +8,8 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.parquet.FooterCheck;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +63,8 @@ public final class SnapshotExporter {
 
     private SnapshotExporter(Stores stores, Dialect dialect, long mostCopiedBytes, KnownManifests shared) {
         this.dialect = dialect;
-        this.tracker = new ContentsTracker(stores, new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes, shared));
+        this.tracker =
+                new ContentsTracker(stores, new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes, shared));
     }
 
     /**

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Projection;
-import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.core.cache.TableCache;

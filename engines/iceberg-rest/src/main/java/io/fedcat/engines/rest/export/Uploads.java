@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.Objects;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.util.SharedThreads;
 import io.fedcat.stores.iceberg.io.ReachedFile;
@@ -8,6 +7,7 @@ import io.fedcat.stores.location.Location;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

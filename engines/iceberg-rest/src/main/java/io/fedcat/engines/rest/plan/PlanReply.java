@@ -6,10 +6,9 @@ import io.fedcat.model.error.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.ContentFileParser;
@@ -51,13 +50,14 @@ public final class PlanReply {
         private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         private final JsonGenerator json = JsonUtil.factory().createGenerator(bytes);
         private final List<DeleteFile> deletes = new ArrayList<>();
-        private final Map<DeleteFile, Integer> places = new IdentityHashMap<>();
+        private final IdentityHashMap<DeleteFile, Integer> places = new IdentityHashMap<>();
         private final String residual;
         private boolean isLarge;
 
         Draft(String residual) throws IOException {
-            this.residual =
-                    residual.length() <= LONGEST_RESIDUAL ? residual : ExpressionParser.toJson(Expressions.alwaysTrue());
+            this.residual = residual.length() <= LONGEST_RESIDUAL
+                    ? residual
+                    : ExpressionParser.toJson(Expressions.alwaysTrue());
         }
 
         void begin() throws IOException {

@@ -1,9 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.data.error.MissingDataException;
-import io.fedcat.stores.attach.OrdinaryFields;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.iceberg.AppendFiles;
 import static io.fedcat.stores.contract.FileStoreContract.bounds;
 import static io.fedcat.stores.contract.FileStoreContract.scan;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -14,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Origin;
@@ -35,6 +32,7 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.core.OwnLocations;
 import io.fedcat.stores.iceberg.IcebergStore;
@@ -57,6 +55,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -75,6 +74,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.Statistics;
@@ -357,7 +357,11 @@ class AttachedTableTest {
     void theFootersOfALargeTableAreReadAgainOnlyIfTheAttachmentLeftADoubt(String value, long nans, boolean isSettled)
             throws Exception {
         PlainIceberg theirs = doubles("unnest([1.5, 1.0])", AttachedTableTest::withBounds);
-        DataFile first = theirs.table().currentSnapshot().addedDataFiles(new LocalFileIO()).iterator().next();
+        DataFile first = theirs.table()
+                .currentSnapshot()
+                .addedDataFiles(new LocalFileIO())
+                .iterator()
+                .next();
         Path data = directory.resolve("theirs/data");
         AppendFiles all = theirs.table().newAppend();
         for (int i = 0; i < OrdinaryFields.FROM_FILES; i++) {

@@ -1,12 +1,12 @@
 package io.fedcat.harness.engines.differential;
 
-import io.fedcat.harness.engines.StockSpark;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.harness.engines.Engine;
 import io.fedcat.harness.engines.HostSettings;
 import io.fedcat.harness.engines.SparkEngine;
+import io.fedcat.harness.engines.StockSpark;
 import io.fedcat.harness.engines.TrinoEngine;
 import io.fedcat.harness.engines.TrinoThroughFront;
 import io.fedcat.local.Directories;

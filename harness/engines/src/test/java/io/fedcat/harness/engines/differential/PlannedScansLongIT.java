@@ -28,8 +28,8 @@ class PlannedScansLongIT {
         try (Deployment deployment = new Deployment()) {
             deployment.startForPlannedScans();
             HttpClient http = HttpClient.newHttpClient();
-            HttpRequest load = HttpRequest.newBuilder(URI.create(
-                            deployment.frontUrl() + "/v1/namespaces/" + SETUP.table().replace(".", "/tables/")))
+            HttpRequest load = HttpRequest.newBuilder(URI.create(deployment.frontUrl() + "/v1/namespaces/"
+                            + SETUP.table().replace(".", "/tables/")))
                     .headers("fedcat-planning", "front", "X-Client-Version", "Apache Iceberg 1.12.0")
                     .build();
             // Other callers keep the table busy in two steps of three, so that the front extends its last cut's files.

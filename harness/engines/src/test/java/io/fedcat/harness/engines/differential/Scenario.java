@@ -149,7 +149,8 @@ final class Scenario implements AutoCloseable {
 
     private void widenAndSwapNames() {
         List<SchemaEdit> edits = new ArrayList<>();
-        WIDENINGS.forEach(widen -> edits.add(new SchemaEdit.Widen(widen.column(), typeOf(widen.type().toString()))));
+        WIDENINGS.forEach(widen -> edits.add(
+                new SchemaEdit.Widen(widen.column(), typeOf(widen.type().toString()))));
         edits.addAll(swap("up", "down"));
         edits.addAll(swap("big", "TITLE"));
         REUSED_NAMES.forEach(add ->
@@ -289,7 +290,6 @@ final class Scenario implements AutoCloseable {
             String[] words = column.split(" ", 2);
             table = table.add(words[0], typeOf(words[1]));
         }
-        return table.add("route", ColumnType.parse(ROUTE.formatted("", "")))
-                .add("cargo", typeOf(CARGO.formatted("")));
+        return table.add("route", ColumnType.parse(ROUTE.formatted("", ""))).add("cargo", typeOf(CARGO.formatted("")));
     }
 }

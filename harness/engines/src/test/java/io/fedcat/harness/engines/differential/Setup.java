@@ -50,7 +50,8 @@ enum Setup {
         return switch (this) {
             case LOCAL -> new LayoutSpec(List.of("TITLE", "month(due)"), List.of("price", "small"));
             case CACHED_ON_S3 -> new LayoutSpec(List.of("day(Instant)"), List.of("TITLE", "d38"));
-            case JSON_ON_S3, AVRO_ON_DISK, BEHIND_THE_FRONT, PLANNED_BY_THE_FRONT -> new LayoutSpec(List.of(), List.of());
+            case JSON_ON_S3, AVRO_ON_DISK, BEHIND_THE_FRONT, PLANNED_BY_THE_FRONT ->
+                new LayoutSpec(List.of(), List.of());
         };
     }
 

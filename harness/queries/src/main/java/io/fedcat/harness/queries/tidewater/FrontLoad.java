@@ -56,7 +56,14 @@ final class FrontLoad implements AutoCloseable {
     /** Counts the requests that have not ended, and this load itself. */
     private final Phaser open = new Phaser(1);
 
-    FrontLoad(Fronts fronts, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts, StatementLoad statements, boolean frontPlans) {
+    FrontLoad(
+            Fronts fronts,
+            FileIO bucket,
+            Ledger ledger,
+            Logbook logbook,
+            Cuts cuts,
+            StatementLoad statements,
+            boolean frontPlans) {
         this.frontPlans = frontPlans;
         this.ledger = ledger;
         this.fronts = fronts;

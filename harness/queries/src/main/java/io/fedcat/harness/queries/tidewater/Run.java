@@ -108,7 +108,7 @@ final class Run {
                 cuts,
                 statements,
                 plan.patience(),
- plan.frontPlans);
+                plan.frontPlans);
         testbed.onClose(engine::close);
         trims = new Trims(deployment.kafka.address(), new TableClient(context), timetable, logbook);
         testbed.onClose(trims::close);

@@ -44,7 +44,7 @@ final class StockEngine implements AutoCloseable {
             Cuts cuts,
             StatementLoad statements,
             Duration patience,
- boolean frontPlans) {
+            boolean frontPlans) {
         this.statements = statements;
         this.ledger = ledger;
         this.logbook = logbook;

@@ -1,17 +1,17 @@
 package io.fedcat.harness.simulation.steps;
 
-import io.fedcat.engines.rest.export.KnownManifests;
-import io.fedcat.engines.rest.export.Dialect;
-import io.fedcat.engines.rest.export.ScanPlanner;
-import io.fedcat.engines.rest.export.Plannable;
-import java.util.Optional;
 import io.fedcat.client.PinnedCut;
+import io.fedcat.engines.rest.export.Dialect;
+import io.fedcat.engines.rest.export.KnownManifests;
+import io.fedcat.engines.rest.export.Plannable;
+import io.fedcat.engines.rest.export.ScanPlanner;
 import io.fedcat.engines.rest.export.SnapshotExporter;
 import io.fedcat.harness.simulation.world.Job;
 import io.fedcat.harness.simulation.world.StockEngine;
 import io.fedcat.harness.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.iceberg.TableMetadata;
 
@@ -63,8 +63,9 @@ final class BusyFront implements Step {
                 world.trace().count("snapshots of a busy front");
             }
             // Every third cut is one that the planner has passed over.
-            Optional<Plannable> branch =
-                    load % 3 == 2 ? earlier.flatMap(some -> some.extendedTo(cut.table(), oldestHeld)) : Optional.empty();
+            Optional<Plannable> branch = load % 3 == 2
+                    ? earlier.flatMap(some -> some.extendedTo(cut.table(), oldestHeld))
+                    : Optional.empty();
             Plannable planned = branch.orElseGet(() -> planner.prepare(cut.table(), OptionalLong.of(oldestHeld)));
             if (earlier.filter(some -> some.table().equals(cut.table())).isEmpty()) {
                 Query.judge(

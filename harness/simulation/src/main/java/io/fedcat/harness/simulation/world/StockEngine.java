@@ -1,11 +1,11 @@
 package io.fedcat.harness.simulation.world;
 
-import io.fedcat.engines.splits.Filter;
-import io.fedcat.engines.rest.export.Plannable;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Row;
 import io.fedcat.data.row.RowReader;
+import io.fedcat.engines.rest.export.Plannable;
+import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Sighting;
@@ -124,8 +124,8 @@ public final class StockEngine {
     }
 
     private static void read(DeleteFile file, Map<String, Set<Long>> into) throws IOException {
-        BiConsumer<String, Long> deleted =
-                (path, row) -> into.computeIfAbsent(path, none -> new HashSet<>()).add(row);
+        BiConsumer<String, Long> deleted = (path, row) ->
+                into.computeIfAbsent(path, none -> new HashSet<>()).add(row);
         if (file.format() == FileFormat.PUFFIN) {
             int from = Math.toIntExact(file.contentOffset());
             byte[] blob = Arrays.copyOfRange(

@@ -27,7 +27,9 @@ record Excuses(Evidence evidence) {
 
     /** An inherited table that has dropped or remapped a column must be told the key of a new one. */
     private boolean addsAfterALostKey(Alter alter, long most) {
-        return alter.edits().stream().anyMatch(edit -> edit instanceof SchemaEdit.Add add && !add.uniqueField() && add.field() == null)
+        return alter.edits().stream()
+                        .anyMatch(
+                                edit -> edit instanceof SchemaEdit.Add add && !add.uniqueField() && add.field() == null)
                 && evidence.replay().at(alter.table(), most).stream()
                         .anyMatch(state -> state.remappedAt() > 0
                                 || state.lastColumn()

@@ -1,32 +1,32 @@
 package io.fedcat.stores.iceberg.attached;
 
-import io.fedcat.stores.parquet.MisreadValues;
-import io.fedcat.stores.parquet.Misreadings;
-import io.fedcat.stores.parquet.ParquetFooter;
-import io.fedcat.stores.parquet.CheckedFile;
-import io.fedcat.stores.parquet.FootersOnce;
-import io.fedcat.stores.parquet.FooterCheck;
-import io.fedcat.stores.attach.OrdinaryFields;
-import io.fedcat.data.util.Futures;
-import static java.util.Objects.requireNonNullElse;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
+import io.fedcat.data.util.Futures;
 import io.fedcat.stores.attach.FieldNotes;
 import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.iceberg.metadata.Ranges;
 import io.fedcat.stores.parquet.AttachedFile;
+import io.fedcat.stores.parquet.CheckedFile;
 import io.fedcat.stores.parquet.FileField;
+import io.fedcat.stores.parquet.FooterCheck;
+import io.fedcat.stores.parquet.FootersOnce;
 import io.fedcat.stores.parquet.IcebergTypes;
 import io.fedcat.stores.parquet.MendedFooter;
+import io.fedcat.stores.parquet.MisreadValues;
+import io.fedcat.stores.parquet.Misreadings;
+import io.fedcat.stores.parquet.ParquetFooter;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -128,12 +128,13 @@ final class FooterSurvey {
         Map<String, Integer> ofFiles = new HashMap<>(found.ids());
         ofFiles.keySet().removeIf(key -> !FieldNotes.isOfFiles(key));
         Optional<OrdinaryFields> surveyed = OrdinaryFields.in(found);
-        boolean lacksInnerIds = ofFiles.size() == found.ids().size() - surveyed.stream().count()
-                && hasMapping
-                && columns.stream().anyMatch(column -> column.type().isNestedType())
-                && ofFiles.keySet().stream()
-                        .flatMap(key -> FieldNotes.mappedPath(key).stream())
-                        .allMatch(path -> path.size() == 1);
+        boolean lacksInnerIds =
+                ofFiles.size() == found.ids().size() - surveyed.stream().count()
+                        && hasMapping
+                        && columns.stream().anyMatch(column -> column.type().isNestedType())
+                        && ofFiles.keySet().stream()
+                                .flatMap(key -> FieldNotes.mappedPath(key).stream())
+                                .allMatch(path -> path.size() == 1);
         if (!lacksInnerIds
                 && ofFiles.entrySet().stream()
                         .allMatch(id -> FieldNotes.mappedPath(id.getKey()).stream()
