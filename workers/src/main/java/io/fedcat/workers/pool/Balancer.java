@@ -52,6 +52,14 @@ final class Balancer {
         return wanted;
     }
 
+    /** Whether another pool has clearly more tables, however busy they are. */
+    static boolean hasTooFew(String self, List<Placed> tables) {
+        Map<String, Integer> counts = new HashMap<>();
+        tables.forEach(table -> counts.merge(table.pool, 1, Integer::sum));
+        int own = counts.getOrDefault(self, 0);
+        return counts.values().stream().anyMatch(theirs -> theirs >= own + 2 && theirs > TOLERATED * own);
+    }
+
     private static void even(
             String self,
             Map<String, Integer> counts,

@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 final class Rebalancing {
     private static final Duration SEEK_OFFERS_EVERY = Duration.ofSeconds(5);
 
+    /** Tables get busy and quiet again by themselves, and one that changes pools may have to read all its keys. */
+    private static final Duration UNEVEN_FOR = Duration.ofMinutes(1);
+
     /** Each has a thread, since a store may hang. */
     private static final int MOST_PROBES = 32;
 
@@ -36,6 +39,7 @@ final class Rebalancing {
     private final Takeovers takeovers;
     private final Deque<TableName> wanted = new ArrayDeque<>();
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
+    private long evenAtNanos = System.nanoTime();
     private long seekOffersAtNanos = System.nanoTime() + SEEK_OFFERS_EVERY.toNanos();
 
     Rebalancing(
@@ -53,13 +57,16 @@ final class Rebalancing {
             return;
         }
         long now = System.nanoTime();
-        wanted.addAll(Balancer.toTake(
-                self,
-                directory.all().stream()
-                        .filter(table -> self.equals(table.pool) || mayTake(table.name))
-                        .map(table -> new Balancer.Placed(
-                                table.name, Objects.requireNonNull(table.pool), table.activity(now)))
-                        .toList()));
+        List<Balancer.Placed> tables = directory.all().stream()
+                .filter(table -> self.equals(table.pool) || mayTake(table.name))
+                .map(table -> new Balancer.Placed(table.name, Objects.requireNonNull(table.pool), table.activity(now)))
+                .toList();
+        List<TableName> toTake = Balancer.toTake(self, tables);
+        if (toTake.isEmpty()) {
+            evenAtNanos = now;
+        } else if (Balancer.hasTooFew(self, tables) || now - evenAtNanos > UNEVEN_FOR.toNanos()) {
+            wanted.addAll(toTake);
+        }
     }
 
     /** @param isBehind whether it has too much work to relieve another pool of any. It still helps with a table that fails there. */
