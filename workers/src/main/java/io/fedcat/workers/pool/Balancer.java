@@ -21,8 +21,8 @@ final class Balancer {
     /** A change of pools costs requests and a moment's delay, which a smaller difference is not worth. */
     private static final double TOLERATED = 1.1;
 
-    private static final int MOST_ACTIVE_AT_ONCE = 1024;
-    private static final int MOST_IDLE_AT_ONCE = 128;
+    /** Of each activity. Other pools decide meanwhile too, from what they saw before. */
+    private static final int MOST_AT_ONCE = 4096;
 
     record Placed(TableName name, String pool, Activity activity) {}
 
@@ -47,7 +47,7 @@ final class Balancer {
                 }
             }
             movable.remove(self);
-            even(self, counts, movable, activity == Activity.IDLE ? MOST_IDLE_AT_ONCE : MOST_ACTIVE_AT_ONCE, wanted);
+            even(self, counts, movable, wanted);
         }
         return wanted;
     }
@@ -61,12 +61,8 @@ final class Balancer {
     }
 
     private static void even(
-            String self,
-            Map<String, Integer> counts,
-            Map<String, Deque<TableName>> movable,
-            int most,
-            List<TableName> wanted) {
-        for (int taken = 0; taken < most; taken++) {
+            String self, Map<String, Integer> counts, Map<String, Deque<TableName>> movable, List<TableName> wanted) {
+        for (int taken = 0; taken < MOST_AT_ONCE; taken++) {
             Optional<Map.Entry<String, Deque<TableName>>> richest = movable.entrySet().stream()
                     .filter(pool -> !pool.getValue().isEmpty())
                     .max(Comparator.comparingInt(pool -> counts.getOrDefault(pool.getKey(), 0)));

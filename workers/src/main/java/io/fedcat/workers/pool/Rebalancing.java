@@ -13,11 +13,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntSupplier;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /** Finds the tables that a pool should take from others: those that they offer, and those that would even the pools out. */
 final class Rebalancing {
@@ -38,6 +40,7 @@ final class Rebalancing {
     private final Directory directory;
     private final Takeovers takeovers;
     private final Deque<TableName> wanted = new ArrayDeque<>();
+    private final Set<TableName> offered = new HashSet<>();
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
     private long evenAtNanos = System.nanoTime();
     private long seekOffersAtNanos = System.nanoTime() + SEEK_OFFERS_EVERY.toNanos();
@@ -75,11 +78,13 @@ final class Rebalancing {
             return;
         }
         seekOffersAtNanos = System.nanoTime() + SEEK_OFFERS_EVERY.toNanos();
+        offered.retainAll(Set.copyOf(wanted));
         for (TableHealth table : health()) {
             if (table.problems().contains(PooledTable.OFFER)
                     && (!isBehind || table.status() == TableHealth.Status.FAILING)
                     && !wanted.contains(table.name())) {
                 wanted.addFirst(table.name());
+                offered.add(table.name());
             }
         }
     }
@@ -98,7 +103,11 @@ final class Rebalancing {
                     next.add(table);
                 }
             }
-            Cuts.of(client, next).forEach((name, cut) -> probes.put(name, cut.thenCompose(takeovers::probe)));
+            Cuts.of(client, next).forEach((name, cut) -> {
+                // An offer may be for a fault of that table's own.
+                boolean isOffered = offered.remove(name);
+                probes.put(name, cut.thenCompose(isOffered ? takeovers::probe : takeovers::probeBySite));
+            });
         } else if (probes.values().stream().allMatch(CompletableFuture::isDone)) {
             Map<TableName, CompletableFuture<Table>> ended = Map.copyOf(probes);
             probes.clear();

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Runs every worker that the definitions of many tables call for, in one process.
@@ -386,7 +387,8 @@ public final class WorkerPool implements AutoCloseable {
             guests.demote(pooled.name(), pooled);
             return;
         }
-        LOG.info("Gives up {}, whose pool claim has ended", pooled.name());
+        LOG.atLevel(held.size() <= MOST_LOGGED_BY_NAME || !pooled.isAtRest() ? Level.INFO : Level.DEBUG)
+                .log("Gives up {}, whose pool claim has ended", pooled.name());
         if (pooled.isOffered()) {
             takeovers.lostWhileStuck(pooled.name());
         }
