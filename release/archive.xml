@@ -40,7 +40,7 @@
         <include>harness/*/*.md</include>
         <include>journal/**</include>
         <include>python/*.*</include>
-        <include>python/fedcat/*.py</include>
+        <include>python/fedcat/**/*.py</include>
         <include>release/alerts.yaml</include>
         <include>release/fedcat.service</include>
         <include>release/kubernetes/chart/**</include>

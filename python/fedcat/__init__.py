@@ -1,4 +1,4 @@
-"""A client of the fedcat catalog, for scheduled jobs. It needs only the standard library."""
+"""A client of the fedcat catalog, for scheduled jobs. It needs only the standard library. `fedcat.sql` runs SQL."""
 
 from .client import Client
 from .cut import Cut, Source, Table

@@ -2,11 +2,11 @@ import json
 import os
 import socket
 import time
-from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlencode
 
 from . import catalog
+from .credentials import current_credential
 from .cut import Cut, cut_of
 from .errors import Restored, Unavailable
 from .held import HeldClaim, HeldPin, PinName
@@ -54,7 +54,7 @@ class Client:
             raise ValueError("expected the catalog's URL, as an argument or in FEDCAT_URL; found none")
         self._nodes = Nodes(
             [url.strip() for url in urls.split(",")],
-            lambda: credential or _credential_from_environment(),
+            lambda: credential or current_credential(),
             ca_file or os.environ.get("FEDCAT_CA_FILE"),
             timeout,
         )
@@ -167,9 +167,3 @@ class Client:
         if (is_new and reply.first_attempt) or reply.error().code in ("malformed", "too_large", "id_reused"):
             raise reply.error()
         return Unknown(request_id, False, str(reply.error()))
-
-
-def _credential_from_environment() -> str | None:
-    """The file is read for each request, so that a short-lived credential can be replaced under a running job."""
-    file = os.environ.get("FEDCAT_CREDENTIAL_FILE")
-    return os.environ.get("FEDCAT_CREDENTIAL") or (Path(file).read_text().strip() if file else None)
