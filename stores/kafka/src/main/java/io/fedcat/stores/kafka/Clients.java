@@ -62,6 +62,11 @@ final class Clients implements AutoCloseable {
         return call(Errand.QUESTION, what, request);
     }
 
+    /** As {@link #ask}, in one request with other threads' questions of the same kind. */
+    <T> T askTogether(String what, Function<Questions, Future<T>> question) {
+        return ask(what, admin -> question.apply(cluster.questionsTo(admin)));
+    }
+
     /** As {@link #ask}, for a request that waits for other brokers and would hold up the questions. */
     <T> T change(String what, Function<Admin, Future<T>> request) {
         return call(Errand.CHANGE, what, request);
@@ -94,8 +99,7 @@ final class Clients implements AutoCloseable {
     }
 
     String askForClusterId() {
-        return String.valueOf(this.<String>ask(
-                "ask for the cluster's id", asked -> asked.describeCluster().clusterId()));
+        return String.valueOf(this.<String>askTogether("ask for the cluster's id", Questions::clusterId));
     }
 
     String hosts() {

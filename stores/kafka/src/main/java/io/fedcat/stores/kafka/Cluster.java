@@ -69,6 +69,7 @@ final class Cluster {
     private final Runnable onClockStep = this::replaceAll;
     private volatile boolean allAreBrokers;
     private boolean closed;
+    private @Nullable Questions questions;
     private @Nullable Producer<byte[], byte[]> producer;
     private volatile @Nullable BrokerConnections connections;
 
@@ -113,6 +114,14 @@ final class Cluster {
             return admins.computeIfAbsent(
                     errand, absent -> make(() -> ClientStart.admin(config, ReplyLimit.of(settings)::imposeOn)));
         }
+    }
+
+    /** Those of the admin client for {@link Errand#QUESTION}. */
+    synchronized Questions questionsTo(Admin admin) {
+        if (questions == null || !questions.areTo(admin)) {
+            questions = new Questions(admin);
+        }
+        return questions;
     }
 
     synchronized boolean wasReplaced(Admin asked) {

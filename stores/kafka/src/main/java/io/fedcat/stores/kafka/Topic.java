@@ -1,6 +1,5 @@
 package io.fedcat.stores.kafka;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import io.fedcat.data.error.MissingDataException;
@@ -13,9 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -23,7 +20,6 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -45,10 +41,7 @@ record Topic(Clients clients, String name, Duration propagation) {
     /** @throws MissingDataException if there is no such topic */
     TopicDescription describe() {
         try {
-            return requireNonNull(ask(
-                            "describe " + name,
-                            admin -> admin.describeTopics(List.of(name)).allTopicNames())
-                    .get(name));
+            return ask("describe " + name, questions -> questions.describe(name));
         } catch (StoreException e) {
             throw e.getCause() instanceof UnknownTopicOrPartitionException
                     ? new MissingDataException(
@@ -85,11 +78,7 @@ record Topic(Clients clients, String name, Duration propagation) {
     }
 
     Config config() {
-        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-        return requireNonNull(ask(
-                        "read the settings of " + name,
-                        admin -> admin.describeConfigs(List.of(topic)).all())
-                .get(topic));
+        return ask("read the settings of " + name, questions -> questions.settingsOf(name));
     }
 
     LaneVector starts(int lanes) {
@@ -165,22 +154,14 @@ record Topic(Clients clients, String name, Duration propagation) {
 
     private List<ListOffsetsResultInfo> list(IntStream lanes, OffsetSpec which, IsolationLevel isolation) {
         List<TopicPartition> partitions = lanes.mapToObj(this::partition).toList();
-        Map<TopicPartition, ListOffsetsResultInfo> found = ask(
-                "list the offsets of " + name,
-                admin -> admin.listOffsets(
-                                partitions.stream().collect(toMap(partition -> partition, partition -> which)),
-                                new ListOffsetsOptions(isolation))
-                        .all());
-        return partitions.stream()
-                .map(partition -> requireNonNull(found.get(partition)))
-                .toList();
+        return ask("list the offsets of " + name, questions -> questions.offsets(partitions, which, isolation));
     }
 
-    private <T> T ask(String what, Function<Admin, Future<T>> request) {
+    private <T> T ask(String what, Function<Questions, Future<T>> request) {
         long since = System.nanoTime();
         while (true) {
             try {
-                return clients.ask(what, request);
+                return clients.askTogether(what, request);
             } catch (StoreException e) {
                 if (!(e.getCause() instanceof UnknownTopicOrPartitionException)
                         || System.nanoTime() - since > propagation.toNanos()) {
