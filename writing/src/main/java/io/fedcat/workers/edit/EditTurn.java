@@ -17,13 +17,16 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Early;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.Turn;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,10 +61,13 @@ public final class EditTurn implements AutoCloseable {
     public StagedEdit begin() {
         Table table = turn.table();
         Source home = Editor.homeOf(table);
+        SavedEdits saved = context.stores().files(table, home).savedEdits();
+        Supplier<Boolean> isNoted = Early.at(home).read(() -> saved.hasNoted(table.edits()));
         ConfirmedRows.requireWritable(context, table, home, turn.token());
-        // The last editor may have been killed before it could, or there may have been none.
-        context.stores().files(table, home).savedEdits().note(turn.token(), table.edits());
-
+        if (!isNoted.get()) {
+            // The last editor may have been killed before it could, or there may have been none.
+            saved.note(turn.token(), table.edits());
+        }
         checked = table;
         return new StagedEdit(context.stores(), table, turn.token(), turn.level());
     }
@@ -127,7 +133,12 @@ public final class EditTurn implements AutoCloseable {
         Table table = requireNonNull(checked, "an edit must begin before it commits");
         Source home = Editor.homeOf(table);
         FileStore store = context.stores().files(table, home);
+        Runnable filesAreThere = Early.at(home).check(() -> requireFiles(store, edits));
         context.stores().requireMarker(table, home);
+        filesAreThere.run();
+    }
+
+    private static void requireFiles(FileStore store, List<Edit> edits) {
         for (Edit edit : edits) {
             List<Manifest> manifest = Stream.ofNullable(edit.manifest())
                     .map(path -> new Manifest(path, edit.rows(), edit.schemaId()))

@@ -1,5 +1,7 @@
 package io.fedcat.workers.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.Origin;
@@ -12,6 +14,7 @@ import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Early;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.key.GraveFiles;
@@ -22,8 +25,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files of an {@link Edit} of one cut. Nothing shows them until it has been saved. An {@link EditTurn} gives one out. */
 public final class StagedEdit {
@@ -104,7 +110,15 @@ public final class StagedEdit {
         FileStore store = stores.files(table, home);
         Edits edits = table.edits();
         List<DeadFile> absorbed = unscreenedAbsorbedBy(killed.size(), edits.ofOrigins());
-        DeadFile dead = killed.isEmpty() ? null : writeDead(store, killed, absorbed);
+        AtomicReference<@Nullable DeadFile> dead = new AtomicReference<>();
+        AtomicReference<UnaryOperator<Edit>> withGraves = new AtomicReference<>(UnaryOperator.identity());
+        Runnable killing = () -> dead.set(killed.isEmpty() ? null : writeDead(store, killed, absorbed));
+        Graves kept = level.has(FormatLevel.LEVEL_14) ? graves : graves.ofFirstFormat();
+        if (kept.size() == 0) {
+            killing.run();
+        } else {
+            Early.at(home).both(killing, () -> withGraves.set(writeGraves(kept)));
+        }
         Optional<Manifest> manifest = writing.apply(store);
         Edit unnamed = new Edit(
                 table.name(),
@@ -114,13 +128,13 @@ public final class StagedEdit {
                 edits.count(),
                 readAt,
                 absorbed.stream().map(DeadFile::path).toList(),
-                dead,
+                dead.get(),
                 manifest.map(Manifest::path).orElse(null),
                 manifest.map(Manifest::rows).orElse(0L),
                 false,
                 null);
         Edit edit = level.has(FormatLevel.LEVEL_14) ? unnamed.by(author) : unnamed;
-        return withGraves(edit, level.has(FormatLevel.LEVEL_14) ? graves : graves.ofFirstFormat());
+        return requireNonNull(withGraves.get()).apply(edit);
     }
 
     private DeadFile writeDead(FileStore store, DeadSet killed, List<DeadFile> absorbed) {
@@ -139,14 +153,12 @@ public final class StagedEdit {
     }
 
     /** A file that is full replaces all the others, which forgets the oldest graves. */
-    private Edit withGraves(Edit edit, Graves graves) {
-        if (graves.size() == 0) {
-            return edit;
-        }
+    private UnaryOperator<Edit> writeGraves(Graves graves) {
         GraveFiles files = GraveFiles.of(stores, table);
         List<DeadFile> absorbed = absorbedBy(graves.size(), files.inForce(), files.store()::countGraves);
         Graves all = absorbed.isEmpty() ? graves : files.before(graves, absorbed);
-        return edit.withGraves(files.write(token, all, level), absorbed);
+        String path = files.write(token, all, level);
+        return edit -> edit.withGraves(path, absorbed);
     }
 
     private static List<DeadFile> unscreenedAbsorbedBy(long origins, List<DeadFile> listed) {

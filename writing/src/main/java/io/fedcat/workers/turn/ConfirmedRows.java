@@ -10,6 +10,7 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Early;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * Notices a catalog that has gone back to an older state, as a sole voter's does when its disk is put back. Such a catalog takes the
@@ -67,7 +69,8 @@ public final class ConfirmedRows {
         if (source.kind() != SourceKind.ROWS) {
             return;
         }
-        requireNotRelocated(context, table, source);
+        Notices notices = new Notices(context.stores(), table, source);
+        requireNotRelocated(context, table, source, notices, notices.read());
         Map<Integer, Long> confirmed = context.stores().rows(table, source).confirmedRevisions(table.restoredAt());
         if (firstBehind(source, confirmed).isEmpty()) {
             return;
@@ -139,10 +142,21 @@ public final class ConfirmedRows {
      * @throws StoreException if it shows fewer, or a restored catalog has taken the store over
      */
     public static void requireShown(WorkerContext context, Table table, Source source, long token) {
+        requireShown(context, table, source, token, () -> {});
+    }
+
+    /** @param first a check whose failure would explain those of the others */
+    private static void requireShown(WorkerContext context, Table table, Source source, long token, Runnable first) {
         FileStore store = context.stores().files(table, source);
-        long confirmed = store.confirmedRows(token);
-        requireEditsShown(context, table, source, store.savedEdits().counts());
-        requireNotRelocated(context, table, source);
+        Early early = Early.at(source);
+        Notices notices = new Notices(context.stores(), table, source);
+        Supplier<SavedEdits.Counts> saved = early.read(() -> store.savedEdits().counts());
+        Supplier<List<Notices.Notice>> posted = early.read(notices::read);
+        Supplier<Long> rows = early.read(() -> store.confirmedRows(token));
+        first.run();
+        long confirmed = rows.get();
+        requireEditsShown(context, table, source, saved.get());
+        requireNotRelocated(context, table, source, notices, posted.get());
         if (confirmed > 0 && count(store, source, confirmed) < confirmed) {
             // The count may be of a later cut than ours, so only one that is read after it can prove anything.
             long now = new TableClient(context)
@@ -163,9 +177,10 @@ public final class ConfirmedRows {
      * files, and every query would then fail. And the writes of a catalog that has gone back would hide that it has.
      */
     public static void requireWritable(WorkerContext context, Table table, Source source, long token) {
-        context.stores().requireMarker(table, source);
-        requireShown(context, table, source, token);
-        context.stores().files(table, source).requireSameStore(source.writableFiles());
+        Runnable sameStore = Early.at(source)
+                .check(() -> context.stores().files(table, source).requireSameStore(source.writableFiles()));
+        requireShown(context, table, source, token, () -> context.stores().requireMarker(table, source));
+        sameStore.run();
         context.stores().postNamePlate(table, source);
     }
 
@@ -192,9 +207,8 @@ public final class ConfirmedRows {
                 });
     }
 
-    private static void requireNotRelocated(WorkerContext context, Table table, Source source) {
-        Notices notices = new Notices(context.stores(), table, source);
-        List<Notices.Notice> all = notices.read();
+    private static void requireNotRelocated(
+            WorkerContext context, Table table, Source source, Notices notices, List<Notices.Notice> all) {
         for (Notices.Notice notice : all) {
             if (notice.wasSavedAfter(table)
                     && readAgain(context, table).filter(notice::wasSavedAfter).isPresent()) {

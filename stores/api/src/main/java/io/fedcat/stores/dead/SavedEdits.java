@@ -27,6 +27,9 @@ public interface SavedEdits {
      */
     void note(long token, Edits shown);
 
+    /** Whether {@link #note} would have nothing to do. */
+    boolean hasNoted(Edits shown);
+
     /** The highest that have been noted since the table's last restore. */
     Counts counts();
 

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -49,8 +48,7 @@ public record EditNotes(SupportsPrefixOperations io, Layout layout, long restore
     public void note(long token, Edits shown) {
         Counts counts = Counts.of(shown);
         List<Note> earlier = sinceRestore();
-        Predicate<Note> saysAsMuch = note -> !note.isEmpty && !counts.exceed(note.counts);
-        if (earlier.stream().anyMatch(saysAsMuch)) {
+        if (sayAsMuch(earlier, counts)) {
             return;
         }
         admit.accept(token);
@@ -62,10 +60,19 @@ public record EditNotes(SupportsPrefixOperations io, Layout layout, long restore
                     earlier.stream().filter(note -> !note.counts.exceed(counts)).toList());
         } catch (StoreException e) {
             // A quicker writer deletes the notes that its own replaces, also unfinished ones.
-            if (sinceRestore().stream().noneMatch(saysAsMuch)) {
+            if (!hasNoted(shown)) {
                 throw e;
             }
         }
+    }
+
+    @Override
+    public boolean hasNoted(Edits shown) {
+        return sayAsMuch(sinceRestore(), Counts.of(shown));
+    }
+
+    private static boolean sayAsMuch(List<Note> notes, Counts counts) {
+        return notes.stream().anyMatch(note -> !note.isEmpty && !counts.exceed(note.counts));
     }
 
     @Override

@@ -8,12 +8,14 @@ import io.fedcat.data.row.Key;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
+import io.fedcat.stores.Early;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.KeyMemory;
+import io.fedcat.stores.location.Location;
 import io.fedcat.stores.parquet.bounded.HeapBudget;
 import io.fedcat.stores.parquet.bounded.TooLargeException;
 import java.io.IOException;
@@ -46,6 +48,7 @@ public record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongC
     private static final Pattern ORDER_OF_GRAVES =
             Pattern.compile("\\.o((?:\\d{1,9}-){0,3}\\d{1,9})?\\.\\d+\\.crc32c-");
 
+    /** Two threads may use it at once. */
     private interface Contents {
         void writeTo(OutputStream out) throws IOException;
     }
@@ -118,14 +121,17 @@ public record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongC
     private String write(long token, String infix, Contents contents, String ending) {
         admit.accept(token);
         String path = layout.newMetadataFile(token, infix + suffixOf(checksumOf(contents), ending));
-        for (String each : List.of(path, layout.newTwin(Layout.nameOf(path) + TWIN))) {
-            try (OutputStream out = io.newOutputFile(each).createOrOverwrite()) {
-                contents.writeTo(out);
-            } catch (IOException | RuntimeException e) {
-                throw new StoreException("could not write " + each, e);
-            }
-        }
+        String twin = layout.newTwin(Layout.nameOf(path) + TWIN);
+        new Early(!new Location(path).isLocal()).both(() -> write(path, contents), () -> write(twin, contents));
         return Layout.nameOf(path);
+    }
+
+    private void write(String path, Contents contents) {
+        try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
+            contents.writeTo(out);
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException("could not write " + path, e);
+        }
     }
 
     @Override
