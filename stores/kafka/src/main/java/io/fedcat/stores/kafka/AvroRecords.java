@@ -40,13 +40,15 @@ final class AvroRecords {
     /** @param path what is left of the column's field, or null if the column is the value at hand */
     private record Wanted(int column, @Nullable String path) {}
 
+    /** Making one searches the class path, which would cost more than decoding a small round. */
+    private static final GenericData DATA = new GenericData();
+
     private final Projection columns;
 
     /** By the columns that they pass over, since those were added after the record. */
     private final Map<BitSet, IdentityHashMap<Schema, Step>> steps = new HashMap<>();
 
     private final IdentityHashMap<Schema, StatedFields> stated = new IdentityHashMap<>();
-    private final GenericData data = new GenericData();
 
     private @Nullable BinaryDecoder bytes;
 
@@ -78,7 +80,7 @@ final class AvroRecords {
             }
             ChangeRecords changes = columns.changes();
             if (changes != null && changes.heedsSchemas()) {
-                AvroEnvelope envelope = new AvroEnvelope(schema, data);
+                AvroEnvelope envelope = new AvroEnvelope(schema, DATA);
                 changes.heed(
                         stated.computeIfAbsent(schema, unseen -> changes.statedBy(envelope)),
                         lane,
