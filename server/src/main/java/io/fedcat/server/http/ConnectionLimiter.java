@@ -41,15 +41,6 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     /** So few, since a client that waits 100 ms connects to a second node as well. */
     private static final int MAX_NEWCOMERS_ONCE_LASTING = 32;
 
-    /**
-     * With TLS the limit is this wait too. What a handshake takes differs a hundredfold between nodes, and a loop does all that are
-     * due before it serves anybody else.
-     */
-    private static final long MAX_WAIT_FOR_TLS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** For each event loop. So many may wait however long, since a loop that has paused is not overloaded. */
-    private static final int FEW_NEWCOMERS = 8;
-
     /** A displaced stranger keeps its file until its event loop closes it, so displacing begins this part below the limit on files. */
     private static final int CLOSING_PART = 16;
 
@@ -61,7 +52,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     /** A client has one cut under way, so those that are connected can only wait longer. New ones have no such bound, and would bury them. */
     private final Newcomers newcomers = new Newcomers();
 
-    private final int fewNewcomers;
+    private final HandshakeWindow handshakes;
     private final QueueLimit limit;
     private final boolean secured;
     private final ConnectionMemory memory;
@@ -74,7 +65,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         this.memory = memory;
         this.limit = new QueueLimit(
                 (long) loops * MAX_NEWCOMERS_AT_FIRST, (long) loops * MAX_NEWCOMERS_ONCE_LASTING, System.nanoTime());
-        this.fewNewcomers = loops * FEW_NEWCOMERS;
+        this.handshakes = new HandshakeWindow(loops, System.nanoTime());
         this.secured = security != null;
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
@@ -123,10 +114,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     }
 
     private boolean hasTimeForNewcomer(long nowNanos) {
-        boolean slow = secured
-                && newcomers.count() >= fewNewcomers
-                && newcomers.longestWaitNanos(nowNanos) > MAX_WAIT_FOR_TLS_NANOS;
-        return limit.admits(slow ? Long.MAX_VALUE : newcomers.count(), nowNanos);
+        int waiting = newcomers.count();
+        return (!secured || handshakes.admits(waiting, newcomers.longestWaitNanos(nowNanos), nowNanos))
+                && limit.admits(waiting, nowNanos);
     }
 
     private void letIn(ChannelHandlerContext listener, Channel channel) {
