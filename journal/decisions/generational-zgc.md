@@ -1,6 +1,6 @@
 # Generational ZGC
 
-Date: 2027-01-05. Area: catalog. Status: decided.
+Date: 2027-01-05. Area: catalog. Status: past.
 
 **Question.** Under the Fleet, G1 stops a node for 1 to 3% of the time, and a cut needs two or three nodes to be running. Should nodes use ZGC where the JDK has it?
 
@@ -8,7 +8,7 @@ Date: 2027-01-05. Area: catalog. Status: decided.
 
 **Deciding number.** The time stopped fell to under 0.05%. On busy VMs that made no difference to a cut's wait that we could show.
 
-**Status.** Kept, on the strength of its pauses and of one run on a quiet machine in an independent review (a p99 of 4.0 ms against 6.5 and 7.8). [Our own run on one machine](#on-one-machine) showed no gain in the p99.
+**Status.** [Replaced by G1](g1-on-jdk-25.md). It had been kept on the strength of its pauses and of one run on a quiet machine in an independent review (a p99 of 4.0 ms against 6.5 and 7.8). [Our own run on one machine](#on-one-machine) showed no gain in the p99.
 
 ## On VMs
 

@@ -250,12 +250,12 @@ public final class Catalog implements CatalogView {
 
     /** Likewise, of those that the asker may read. */
     public TableList tables(@Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        return page(state().tables().list(namespace, after).filter(name -> asker.has(Privilege.READ, name)), limit);
+        return page(new ReadableTables(state().tables(), asker).list(namespace, after), limit);
     }
 
     /** Likewise, with only the first of each namespace that follows that of {@code after}. */
     public TableList onePerNamespace(@Nullable TableName after, int limit, Rights asker) {
-        return page(state().tables().onePerNamespace(after, name -> asker.has(Privilege.READ, name)), limit);
+        return page(new ReadableTables(state().tables(), asker).onePerNamespace(after), limit);
     }
 
     /** Likewise, of those whose schema ids are above a version. */

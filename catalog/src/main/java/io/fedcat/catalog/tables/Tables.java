@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
@@ -286,18 +285,17 @@ public final class Tables {
         return names.tailSet(start, inclusive);
     }
 
-    /** The first wanted name of each namespace that follows that of {@code after}, in order. */
-    public Stream<TableName> onePerNamespace(@Nullable TableName after, Predicate<TableName> wanted) {
+    /** The first name of each namespace that follows that of {@code after}, in order. */
+    public Stream<TableName> onePerNamespace(@Nullable TableName after) {
         return Stream.iterate(
-                        firstBeyond(after, wanted),
+                        firstBeyond(after),
                         Optional::isPresent,
-                        last -> firstBeyond(last.orElseThrow(), wanted))
+                        last -> firstBeyond(last.orElseThrow()))
                 .map(Optional::orElseThrow);
     }
 
-    private Optional<TableName> firstBeyond(@Nullable TableName neighbour, Predicate<TableName> wanted) {
+    private Optional<TableName> firstBeyond(@Nullable TableName neighbour) {
         return list(null, neighbour == null ? null : new TableName(neighbour.namespace(), LAST_NAME))
-                .filter(wanted)
                 .findFirst();
     }
 
