@@ -53,8 +53,8 @@ final class ReadableTables {
         NavigableMap<String, NavigableSet<TableName>> byNamespace = new TreeMap<>();
         for (Scope scope : asker.readable(Integer.MAX_VALUE)) {
             TableName table = scope.text().contains(".") ? TableName.parse(scope.text()) : null;
-            NavigableSet<TableName> named =
-                    byNamespace.computeIfAbsent(table == null ? scope.text() : table.namespace(), unused -> new TreeSet<>());
+            NavigableSet<TableName> named = byNamespace.computeIfAbsent(
+                    table == null ? scope.text() : table.namespace(), unused -> new TreeSet<>());
             if (table != null) {
                 named.add(table);
             }

@@ -41,17 +41,23 @@ class ReadableTablesTest {
         Tables tables = f.catalog.state().tables();
         ReadableTables readable = new ReadableTables(tables, ana);
 
-        for (TableName after : Stream.concat(Stream.of((TableName) null), possible.stream()).toList()) {
-            for (String namespace : Stream.concat(Stream.of((String) null), NAMESPACES.stream()).toList()) {
+        for (TableName after :
+                Stream.concat(Stream.of((TableName) null), possible.stream()).toList()) {
+            for (String namespace :
+                    Stream.concat(Stream.of((String) null), NAMESPACES.stream()).toList()) {
                 assertThat(readable.list(namespace, after))
-                        .containsExactlyElementsOf(tables.list(namespace, after).filter(name -> ana.has(Privilege.READ, name)).toList());
+                        .containsExactlyElementsOf(tables.list(namespace, after)
+                                .filter(name -> ana.has(Privilege.READ, name))
+                                .toList());
             }
             Set<String> seen = new HashSet<>();
             assertThat(readable.onePerNamespace(after))
-                    .containsExactlyElementsOf(tables.list(null, after).filter(name -> ana.has(Privilege.READ, name)).toList().stream()
-                            .filter(name -> after == null || !name.namespace().equals(after.namespace()))
-                            .filter(name -> seen.add(name.namespace()))
-                            .toList());
+                    .containsExactlyElementsOf(
+                            tables.list(null, after).filter(name -> ana.has(Privilege.READ, name)).toList().stream()
+                                    .filter(name ->
+                                            after == null || !name.namespace().equals(after.namespace()))
+                                    .filter(name -> seen.add(name.namespace()))
+                                    .toList());
         }
     }
 }

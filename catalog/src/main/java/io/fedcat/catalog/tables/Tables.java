@@ -287,10 +287,7 @@ public final class Tables {
 
     /** The first name of each namespace that follows that of {@code after}, in order. */
     public Stream<TableName> onePerNamespace(@Nullable TableName after) {
-        return Stream.iterate(
-                        firstBeyond(after),
-                        Optional::isPresent,
-                        last -> firstBeyond(last.orElseThrow()))
+        return Stream.iterate(firstBeyond(after), Optional::isPresent, last -> firstBeyond(last.orElseThrow()))
                 .map(Optional::orElseThrow);
     }
 
