@@ -17,6 +17,11 @@ proposed `every: 30s`. A hand-off of ten rows made 33 requests, which cost $82 a
 
 These are counts, and follow from the rules. `WorkBySizeIT` checks the wakes.
 
+**Measured** with `bench-queries company`: 80 tables of 0.1 to 1 event a second beside 4,000 idle ones, with the policy sped up 60 times, on crowded cores. A quiet table cost $3.60 a month, so $0.06 at the real pace,
+with the folds and collections that go by count. An idle one made no request. The longest time until a row was in files was 60.0 minutes of the policy.
+
+**A wrong guess:** that a mover which finds nothing due asks no file store. It listed each directory above its target, to see that no Iceberg table lies there. A profile of a first start showed it. That check now waits for a hand-off if the interval is over 30 s.
+
 **Options that lost.**
 
 - *The size alone makes a block due.* Tidewater would hand off four times a second. So the size only shortens the interval, to the 30 s that it had.

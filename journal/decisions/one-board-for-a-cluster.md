@@ -32,4 +32,14 @@ The changelog says to confirm with this release.
 **Joining.** A process follows both topics in memory, and one fetch catches up for all who wait. A table whose hold it remembers asks nobody. A pool joins its sleeping tables 2,000 at a time, without opening a store.
 The notes on a deleted topic are taken down after an hour or two. A dropped table leaves one note on the roster while its topic lasts.
 
-**Checks.** `MovingBoardsTest` plays seeded histories with kills and freezes at every call to a board. `SharedBoardsLongIT` has real brokers and logins, and `harness/upgrade/shared-holds` a real pool of 9929a886.
+| Measured on crowded cores, one run each | |
+|---|---|
+| Topics added for 8,800 tables | 2 |
+| Posting the notes of 110,000 logs, in batches | 3.8 s |
+| A new process reads both topics; the heap that they take | 0.7 s; 90 MiB |
+| One reading afterwards | 0.7 ms |
+| A sweep of all 110,000, without its pauses | 0.6 s |
+
+The 110,000 logs were names without topics, on one broker.
+
+**Checks.** `MovingBoardsTest` plays seeded histories with kills and freezes at every call to a board. It fails without the forwarding note, and without the copy. It passes without a writer's look after its write, since the next reading or sweep does the same. `SharedBoardsLongIT` has real brokers and logins, and `harness/upgrade/shared-holds` a real pool of 9929a886.

@@ -6,7 +6,14 @@ import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static io.fedcat.workers.fixture.Shipments.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.location.Location;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.move.Mover;
@@ -45,6 +52,18 @@ class WorkBySizeIT extends OnOneTable {
             shipments.ingest(LOG, 10);
         }
         shipments.assertExact();
+    }
+
+    @Test
+    void aMoverLooksAtItsTargetOnlyForAHandOff() throws IOException {
+        shipments.ingest(LOG, 10);
+        Path metadata = new Location(shipments.table().source(FILES).location()).path().resolve("metadata");
+        Files.createFile(Files.createDirectories(metadata).resolve("v1.metadata.json"));
+
+        moveAfter(Duration.ZERO);
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> moveAfter(Duration.ofHours(2)))
+                .withMessageContaining("remove_orphan_files");
     }
 
     @Test

@@ -95,16 +95,24 @@ public final class Mover extends Worker {
     public boolean round() {
         sleep = Optional.empty();
         Table table = catalog.table();
-        Target target = Target.of(context, table, route);
+        route.requireIn(table);
         stopped = stoppedLanes.advice(table, table.source(route.from()));
         stoppedLanes.wakeRested();
-        Optional<LaneSet> block = pace != null && pace.isIdle() ? Optional.empty() : freeAndDue(table, target);
+        if (pace != null && pace.isIdle()) {
+            return rest(table);
+        }
+        List<LaneSet> due = schedule.due(table, schedule.blocks(table));
+        if (due.isEmpty() && pace != null && Schedule.isSlow(route)) {
+            // The target's checks list its store, so each wake would cost a good part of a hand-off.
+            noteIdle(table, due);
+            return rest(table);
+        }
+        Target target = Target.of(context, table, route);
+        // Most rounds find nothing due, and then need not ask the catalog for the claims.
+        Optional<LaneSet> block = due.isEmpty() ? Optional.empty() : free(table, due, target);
         if (block.isEmpty()) {
-            checkIdleLog(table);
-            if (pace != null && obstacle().isEmpty()) {
-                sleep = Optional.of(MoverSleep.after(table, route, pace.untilDue()));
-            }
-            return false;
+            noteIdle(table, due);
+            return rest(table);
         }
         Optional<Turn> taken = Turn.tryTake(context, route.from(), ClaimKind.MOVE, block.get());
         if (taken.isEmpty()) {
@@ -174,15 +182,21 @@ public final class Mover extends Worker {
         return Duration.ofMillis(Math.max(SHORTEST_PAUSE_MS, Math.min(ms, LONGEST_PAUSE_MS)));
     }
 
-    private Optional<LaneSet> freeAndDue(Table table, Target target) {
-        List<LaneSet> due = schedule.due(table, schedule.blocks(table));
-        // Most rounds find nothing due, and then need not ask the catalog for the claims.
-        Optional<LaneSet> free = due.isEmpty() ? Optional.empty() : free(table, due, target);
-        if (free.isEmpty() && pace != null) {
+    /** @param due the blocks that other movers have */
+    private void noteIdle(Table table, List<LaneSet> due) {
+        if (pace != null) {
             boolean mayWait = due.isEmpty() && Schedule.shown(table, route.from()) > 0;
             pace.noteIdle(pause().multipliedBy(9).dividedBy(10), mayWait ? schedule.untilDue(table) : Duration.ZERO);
         }
-        return free;
+    }
+
+    /** Ends a round that moves nothing. */
+    private boolean rest(Table table) {
+        checkIdleLog(table);
+        if (pace != null && obstacle().isEmpty()) {
+            sleep = Optional.of(MoverSleep.after(table, route, pace.untilDue()));
+        }
+        return false;
     }
 
     private Optional<LaneSet> free(Table table, List<LaneSet> due, Target target) {

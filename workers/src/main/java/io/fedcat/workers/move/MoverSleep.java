@@ -31,7 +31,7 @@ final class MoverSleep {
         }
         return shown < Schedule.MANY_ROWS && Schedule.isSlow(route)
                 ? Sleep.upTo(untilDue).orWhen(now -> Schedule.shown(now, from) >= Schedule.MANY_ROWS)
-                : Sleep.upTo(untilDue);
+                : Sleep.upTo(Collections.min(List.of(untilDue, Schedule.BUSY_INTERVAL)));
     }
 
     private static Sleep untilRowsCome(Route route) {

@@ -32,7 +32,7 @@ final class Schedule {
     static final long MANY_ROWS = 100_000;
 
     /** The interval of a block with that many. A route whose own is no longer is looked at in each round. */
-    private static final Duration BUSY_INTERVAL = Duration.ofSeconds(30);
+    static final Duration BUSY_INTERVAL = Duration.ofSeconds(30);
 
     /** A store tells only which rows are older than a time, so the oldest one's age is found to within this part of the interval. */
     private static final int STEPS = 16;
@@ -82,16 +82,13 @@ final class Schedule {
                 .toList();
     }
 
-    /** For how long no block can fall due that is not due now, unless it gets {@link #MANY_ROWS}. It errs on the short side. */
+    /** For how long no block can fall due that is not due now, unless it has {@link #MANY_ROWS}. It errs on the short side. */
     Duration untilDue(Table table) {
         Instant now = clock.instant();
         List<Duration> waits = new ArrayList<>(List.of(route.every()));
         for (LaneSet block : blocks(table)) {
             Optional<Duration> rest = restOf(table, block, now);
             waits.add(rest.orElseGet(() -> isSlow(route) ? untilOld(table, block, now) : Duration.ZERO));
-        }
-        if (shown(table, route.from()) >= MANY_ROWS) {
-            waits.add(BUSY_INTERVAL);
         }
         longestStay(table).ifPresent(stay -> waits.add(stay.dividedBy(STEPS)));
         return Collections.min(waits);
