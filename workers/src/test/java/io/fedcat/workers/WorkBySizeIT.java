@@ -5,21 +5,20 @@ import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static io.fedcat.workers.fixture.Shipments.route;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.location.Location;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Pace;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.render.Renderer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -57,7 +56,8 @@ class WorkBySizeIT extends OnOneTable {
     @Test
     void aMoverLooksAtItsTargetOnlyForAHandOff() throws IOException {
         shipments.ingest(LOG, 10);
-        Path metadata = new Location(shipments.table().source(FILES).location()).path().resolve("metadata");
+        Path metadata =
+                new Location(shipments.table().source(FILES).location()).path().resolve("metadata");
         Files.createFile(Files.createDirectories(metadata).resolve("v1.metadata.json"));
 
         moveAfter(Duration.ZERO);
