@@ -1,17 +1,17 @@
 package io.fedcat.cli;
 
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.change.SchemaEdit;
-import io.fedcat.model.change.Alter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;

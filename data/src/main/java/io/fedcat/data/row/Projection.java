@@ -1,9 +1,8 @@
 package io.fedcat.data.row;
 
-import java.util.Optional;
-import io.fedcat.data.error.RoundedException;
 import io.fedcat.data.error.MisfitException;
 import io.fedcat.data.error.NarrowColumnException;
+import io.fedcat.data.error.RoundedException;
 import io.fedcat.data.error.RowTooLongException;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
@@ -19,6 +18,7 @@ import io.fedcat.model.table.TableName;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

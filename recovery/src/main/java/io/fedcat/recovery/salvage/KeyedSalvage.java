@@ -1,6 +1,5 @@
 package io.fedcat.recovery.salvage;
 
-import io.fedcat.model.report.Clock;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.row.ChangeRecords;
 import io.fedcat.data.row.Projection;
@@ -10,6 +9,7 @@ import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;

@@ -1,6 +1,5 @@
 package io.fedcat.recovery.salvage;
 
-import io.fedcat.workers.publish.FloatScreen;
 import io.fedcat.client.Blocking;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.row.Projection;
@@ -29,6 +28,7 @@ import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.core.cache.LastCopies;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.load.LoadHistory;
+import io.fedcat.workers.publish.FloatScreen;
 import io.fedcat.workers.publish.Screening;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;

@@ -12,6 +12,7 @@ import io.fedcat.data.row.Undecodable;
 import io.fedcat.data.row.Version;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Author;
@@ -32,7 +33,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
-import io.fedcat.model.report.Clock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.fedcat.workers.publish;
 
-import io.fedcat.data.row.Projection;
 import io.fedcat.data.error.RecordFailure;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Projection;
 import io.fedcat.model.change.AddFields;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;

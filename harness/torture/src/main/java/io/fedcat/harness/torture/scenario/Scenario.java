@@ -1,12 +1,12 @@
 package io.fedcat.harness.torture.scenario;
 
-import io.fedcat.model.FormatLevel;
 import io.fedcat.harness.torture.checks.OutageCheck;
 import io.fedcat.harness.torture.checks.RushCheck;
 import io.fedcat.harness.torture.checks.StormCheck;
 import io.fedcat.harness.torture.history.Event.Setup;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recorder;
+import io.fedcat.model.FormatLevel;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
