@@ -58,6 +58,21 @@ class LoadIT extends LoadedTables {
     }
 
     @Test
+    void aSpreadsheetsFileOfSeveralPiecesGivesAllItsRows() throws IOException {
+        create("id long; note string; day date", "").text();
+        StringBuilder text = new StringBuilder("sep=;\r\nCalls;;;\r\nid;note;day;\r\n");
+        for (int id = 0; id < 200_000; id++) {
+            text.append(id).append(";\"a;\n,\"\"b\";03/04/2026;\r\n");
+        }
+        Path file = write("a.csv", text.toString());
+
+        load(file).assertFailed(ExitCode.USAGE, "--date-order");
+        load(file, "--date-order", "dmy").text();
+        assertThat(sql("SELECT count(DISTINCT id), count(DISTINCT note), min(length(note)), max(day)::varchar FROM @"))
+                .containsExactly("200000,1,6,2026-04-03");
+    }
+
+    @Test
     void numbersAreReadAsDataFramesWriteThem() throws IOException {
         create("id long; kg double", "").text();
         load(write("a.csv", "id,kg\n1,nan\n2,inf\n3,-inf\n")).text();

@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.data.row.Values;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.workers.edit.DateOrder;
+import io.fedcat.workers.input.CsvReading;
 import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
@@ -40,7 +43,10 @@ class InputFormatTest {
     void aBlankLineCanBeANullIfThereIsOneColumn() {
         String text = "a\nx\n\ny\n";
         assertThatThrownBy(() -> read(InputFormat.CSV, text)).hasMessageContainingAll("in line 3", "--empty-rows");
-        assertThat(InputFormat.CSV.rows(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvRecords.EmptyRows.KEEP))
+        assertThat(InputFormat.CSV.rows(
+                        new ByteArrayInputStream(text.getBytes(UTF_8)),
+                        new CsvReading(
+                                CsvRecords.EmptyRows.KEEP, DateOrder.UNKNOWN, new Schema(0, List.of()), List.of())))
                 .<Object>extracting(row -> row.get("a"))
                 .containsExactly("x", null, "y");
     }
@@ -52,8 +58,8 @@ class InputFormatTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a;b\n1;2\n", "a\tb\n1\t2\n"})
-    void csvWithAnotherSeparatorIsAnErrorThatSaysSo(String text) {
-        assertThatThrownBy(() -> read(InputFormat.CSV, text)).hasMessageContaining("expected commas");
+    void csvMayHaveAnotherSeparator(String text) {
+        assertThat(read(InputFormat.CSV, text)).containsExactly(Map.of("a", "1", "b", "2"));
     }
 
     @Test

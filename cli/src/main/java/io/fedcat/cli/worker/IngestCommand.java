@@ -56,7 +56,7 @@ public final class IngestCommand extends StoreCommand {
     FileFormat format;
 
     @Mixin
-    EmptyRowsOption emptyRows = new EmptyRowsOption();
+    CsvOptions csv = new CsvOptions();
 
     @Option(
             names = "--source",
@@ -104,9 +104,11 @@ public final class IngestCommand extends StoreCommand {
                 path -> format == null ? FileFormat.byName(path).orElse(otherwise) : format;
         if (isStored(file)) {
             List<FoundFile> files = InputPaths.filesOf(
-                    List.of(file), schema, Integer.MAX_VALUE, path -> FileRows.columnsOf(path, formats.apply(path)));
-            StoredInput stored =
-                    new StoredInput(file.toRealPath(), () -> new FileRows(files, formats, emptyRows.chosen, schema));
+                    List.of(file),
+                    schema,
+                    Integer.MAX_VALUE,
+                    path -> FileRows.columnsOf(path, formats.apply(path), csv.of(schema)));
+            StoredInput stored = new StoredInput(file.toRealPath(), () -> new FileRows(files, formats, csv.of(schema)));
             try (FileRows rows = stored.opener().open()) {
                 ingest(context, stored, () -> rows);
             }
@@ -116,7 +118,7 @@ public final class IngestCommand extends StoreCommand {
                         context,
                         null,
                         () -> InputFormat.of(formats.apply(file))
-                                .rows(input, emptyRows.chosen)
+                                .rows(input, csv.of(schema))
                                 .iterator());
             }
         } else {

@@ -60,7 +60,7 @@ public final class LoadCommand extends StoreCommand {
     Load.Copies equalFiles = Load.Copies.REFUSE;
 
     @Mixin
-    EmptyRowsOption emptyRows = new EmptyRowsOption();
+    CsvOptions csv = new CsvOptions();
 
     @Override
     StoreSettings storeSettings() {
@@ -69,7 +69,7 @@ public final class LoadCommand extends StoreCommand {
 
     @Override
     void run(WorkerContext context) throws IOException {
-        Load load = new Load(context, new Load.Options(format, again, ignored, emptyRows.chosen, equalFiles));
+        Load load = new Load(context, new Load.Options(format, again, ignored, csv.emptyRows, csv.dates, equalFiles));
         Path copies = TemporaryDirectories.create("input");
         Load.Result result;
         try (ProgressBar bar = new ProgressBar(err())) {

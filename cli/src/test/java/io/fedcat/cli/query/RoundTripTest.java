@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.data.row.Values;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.workers.edit.DateOrder;
+import io.fedcat.workers.input.CsvReading;
 import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
@@ -50,7 +53,10 @@ class RoundTripTest {
                 .print(Collections.nCopies(2, Collections.nCopies(width, cell.value)), true);
 
         List<Map<String, ?>> rows = (csv ? InputFormat.CSV : InputFormat.JSON_LINES)
-                .rows(new ByteArrayInputStream(printed.toString().getBytes(UTF_8)), CsvRecords.EmptyRows.KEEP)
+                .rows(
+                        new ByteArrayInputStream(printed.toString().getBytes(UTF_8)),
+                        new CsvReading(
+                                CsvRecords.EmptyRows.KEEP, DateOrder.UNKNOWN, new Schema(0, List.of()), List.of()))
                 .toList();
 
         assertThat(rows).hasSize(2);

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.workers.edit.DateOrder;
 import io.fedcat.workers.edit.SpacedRow;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,12 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The records of {@link InputFormat#CSV}. It throws {@link CatalogException}, naming the line, on bad syntax. */
 public final class CsvRecords {
-    private static final Pattern OTHER_SEPARATOR = Pattern.compile("[;\\t|]");
     private static final CsvFactory CSV = CsvFactory.builder()
             .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
             .build();
@@ -36,28 +36,34 @@ public final class CsvRecords {
 
     /**
      * @param names there are none if the input is blank
-     * @param isSpaced whether a space follows each of its commas. The spaces around fields are then no part of them, unless they are in quotes.
+     * @param isSpaced whether a space follows each of its separators. The spaces around fields are then no part of them, unless they are in quotes.
+     * @param isClosed whether a separator ends it, and so each line
      */
-    public record Header(List<String> names, boolean isSpaced) {}
+    public record Header(List<String> names, char separator, boolean isSpaced, boolean isClosed) {}
 
     private final CsvParser parser;
+    private final CsvReading reading;
     private final EmptyRows emptyRows;
     private final LongSupplier linesBefore;
     private final List<@Nullable String> fields = new ArrayList<>();
-    private Header header = new Header(List.of(), false);
+    private Header header = new Header(List.of(), ',', false, false);
+    private int[] dates = {};
     private int line;
 
-    private CsvRecords(Reader text, EmptyRows emptyRows, LongSupplier linesBefore) throws IOException {
+    private CsvRecords(Reader text, char separator, CsvReading reading, LongSupplier linesBefore) throws IOException {
         this.parser = CSV.createParser(text);
-        this.emptyRows = emptyRows;
+        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+        this.reading = reading;
+        this.emptyRows = reading.emptyRows();
         this.linesBefore = linesBefore;
     }
 
     /** Reads the header. */
-    public static CsvRecords fromStart(InputStream input, EmptyRows emptyRows) {
+    public static CsvRecords fromStart(InputStream input, CsvReading reading) {
         try {
-            CsvRecords records = new CsvRecords(InputFormat.strictUtf8(input), emptyRows, () -> 0);
-            records.readHeader();
+            CsvStart start = CsvStart.of(InputFormat.strictUtf8(input), reading.names());
+            CsvRecords records = new CsvRecords(start.text(), start.separator(), reading, () -> 0);
+            records.readHeader(start.separator());
             return records;
         } catch (IOException e) {
             throw InputFormat.explain(e, 0);
@@ -68,9 +74,10 @@ public final class CsvRecords {
      * @param input begins with a record
      * @param linesBefore is asked only for a message
      */
-    public static CsvRecords afterHeader(
-            InputStream input, Header header, EmptyRows emptyRows, LongSupplier linesBefore) throws IOException {
-        CsvRecords records = new CsvRecords(new InputStreamReader(input, UTF_8.newDecoder()), emptyRows, linesBefore);
+    public static CsvRecords afterHeader(InputStream input, Header header, CsvReading reading, LongSupplier linesBefore)
+            throws IOException {
+        CsvRecords records = new CsvRecords(
+                new InputStreamReader(input, UTF_8.newDecoder()), header.separator(), reading, linesBefore);
         records.follow(header);
         return records;
     }
@@ -81,15 +88,23 @@ public final class CsvRecords {
 
     /** Goes to the next record, if there is one. Blank lines are skipped here: Jackson's own way also strips the spaces that a row begins with. */
     public boolean advance() {
-        int width = header.names().size();
+        int width = header.names().size() + (header.isClosed() ? 1 : 0);
         while (readFields()) {
             if (fields.size() != width) {
                 if (!isBlank()) {
                     throw InputFormat.malformed(line(), "expected %d fields; found %d".formatted(width, fields.size()));
                 }
+            } else if (header.isClosed() && !isBlank(fields.get(width - 1))) {
+                throw InputFormat.malformed(
+                        line(),
+                        "expected a separator at the line's end, as in the header; found a value that has no name");
             } else if (emptyRows == EmptyRows.KEEP
                     || fields.get(0) != null
                     || fields.stream().anyMatch(Objects::nonNull)) {
+                for (int place : dates) {
+                    String text = fields.get(place);
+                    fields.set(place, text == null ? null : inOrder(text.strip()));
+                }
                 return true;
             } else if (emptyRows == EmptyRows.REFUSE) {
                 throw InputFormat.malformed(
@@ -118,30 +133,44 @@ public final class CsvRecords {
         return row;
     }
 
-    private void readHeader() {
+    /** A date that fits only the other order shows that those before it were misread. */
+    private String inOrder(String text) {
+        String iso = reading.dates().toIso(text);
+        if (!DateOrder.UNKNOWN.toIso(iso).equals(iso)) {
+            throw InputFormat.malformed(
+                    line(), "expected dates in the order that --date-order names; found '%s'".formatted(text));
+        }
+        return iso;
+    }
+
+    private void readHeader(char separator) {
         do {
             if (!readFields()) {
                 return;
             }
         } while (isBlank());
+        boolean isClosed = fields.size() > 1 && isBlank(fields.get(fields.size() - 1));
+        if (isClosed) {
+            fields.remove(fields.size() - 1);
+        }
         List<String> found = fields.stream()
                 .map(name -> name == null ? "" : name.strip().replaceFirst("^\"(.*)\"$", "$1"))
                 .toList();
-        if (found.size() == 1 && OTHER_SEPARATOR.matcher(found.get(0)).find()) {
-            throw InputFormat.malformed(
-                    line(),
-                    "expected commas between the fields; found semicolons, tabs or bars. Export the file with commas");
-        }
         if (found.contains("") || new HashSet<>(found).size() < found.size()) {
             throw InputFormat.malformed(line(), "expected a name of its own for each column; found " + found);
         }
         follow(new Header(
                 found,
-                found.size() > 1 && fields.stream().skip(1).allMatch(name -> name != null && name.startsWith(" "))));
+                separator,
+                separator != '\t'
+                        && found.size() > 1
+                        && fields.stream().skip(1).allMatch(name -> name != null && name.startsWith(" ")),
+                isClosed));
     }
 
     private void follow(Header found) {
         header = found;
+        dates = reading.datesAmong(found.names());
         int trimming = CsvParser.Feature.TRIM_SPACES.getMask();
         parser.overrideFormatFeatures(found.isSpaced() ? trimming : 0, trimming);
     }
@@ -165,6 +194,10 @@ public final class CsvRecords {
     }
 
     private boolean isBlank() {
-        return fields.size() <= 1 && fields.stream().allMatch(field -> field == null || field.isBlank());
+        return fields.size() <= 1 && fields.stream().allMatch(CsvRecords::isBlank);
+    }
+
+    private static boolean isBlank(@Nullable String field) {
+        return field == null || field.isBlank();
     }
 }

@@ -24,7 +24,7 @@ public enum FileFormat {
         String name = file.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz\\z", "");
         return Optional.ofNullable(
                 switch (name.substring(name.lastIndexOf('.') + 1)) {
-                    case "csv" -> CSV;
+                    case "csv", "tsv" -> CSV;
                     case "parquet" -> PARQUET;
                     case "json", "jsonl", "ndjson" -> JSON;
                     default -> null;

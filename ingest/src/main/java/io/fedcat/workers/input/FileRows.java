@@ -32,16 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
     private final Iterator<FoundFile> files;
     private final Function<Path, FileFormat> formats;
-    private final CsvRecords.EmptyRows emptyRows;
+    private final CsvReading reading;
     private final Schema schema;
     private Path path = Path.of("");
     private Stream<Map<String, ?>> open = Stream.empty();
     private Iterator<Map<String, ?>> rows = Collections.emptyIterator();
 
     /** @throws CatalogException if one that is to be Parquet is none */
-    public FileRows(
-            List<FoundFile> files, Function<Path, FileFormat> formats, CsvRecords.EmptyRows emptyRows, Schema schema)
-            throws IOException {
+    public FileRows(List<FoundFile> files, Function<Path, FileFormat> formats, CsvReading reading) throws IOException {
         for (FoundFile file : files) {
             if (formats.apply(file.path()) == FileFormat.PARQUET && !FileFormat.beginsLikeParquet(file.path())) {
                 throw ErrorCode.MALFORMED.exception(
@@ -50,27 +48,32 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
         }
         this.files = files.iterator();
         this.formats = formats;
-        this.emptyRows = emptyRows;
-        this.schema = schema;
+        this.reading = reading;
+        this.schema = reading.schema();
     }
 
     /** Of a file or a directory that has only Parquet. */
     public static FileRows ofParquet(Path path, Schema schema) throws IOException {
         return new FileRows(
                 InputPaths.filesOf(
-                        List.of(path), schema, Integer.MAX_VALUE, file -> columnsOf(file, FileFormat.PARQUET)),
+                        List.of(path),
+                        schema,
+                        Integer.MAX_VALUE,
+                        file -> columnsOf(file, FileFormat.PARQUET, CsvReading.strict(schema))),
                 file -> FileFormat.PARQUET,
-                CsvRecords.EmptyRows.REFUSE,
-                schema);
+                CsvReading.strict(schema));
     }
 
     /** The names, in any case, that all of a file's rows have. A file that cannot be read has none, and fails in its turn. */
-    public static Set<String> columnsOf(Path file, FileFormat format) {
+    public static Set<String> columnsOf(Path file, FileFormat format, CsvReading reading) {
         try {
             if (format == FileFormat.PARQUET) {
                 return inAnyCase(ParquetFiles.load().open(file).names());
             }
-            try (Stream<Map<String, ?>> all = text(file, format, CsvRecords.EmptyRows.KEEP)) {
+            try (Stream<Map<String, ?>> all = text(
+                    file,
+                    format,
+                    new CsvReading(CsvRecords.EmptyRows.KEEP, reading.dates(), reading.schema(), reading.ignored()))) {
                 return all.limit(format == FileFormat.CSV ? 1 : Long.MAX_VALUE)
                         .map(row -> inAnyCase(row.keySet()))
                         .reduce((some, others) ->
@@ -142,7 +145,7 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
                     groups,
                     given.keySet());
         } else {
-            own = text(file.path(), format, emptyRows);
+            own = text(file.path(), format, reading);
         }
         return given.isEmpty()
                 ? own
@@ -158,12 +161,11 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
                 });
     }
 
-    private static Stream<Map<String, ?>> text(Path file, FileFormat format, CsvRecords.EmptyRows emptyRows)
-            throws IOException {
+    private static Stream<Map<String, ?>> text(Path file, FileFormat format, CsvReading reading) throws IOException {
         InputStream stored = Files.newInputStream(file);
         try {
             return InputFormat.of(format)
-                    .rows(FileFormat.decompressed(file, stored), emptyRows)
+                    .rows(FileFormat.decompressed(file, stored), reading)
                     .onClose(() -> {
                         try {
                             stored.close();

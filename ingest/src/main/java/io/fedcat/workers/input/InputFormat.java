@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -24,6 +25,7 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -50,17 +52,17 @@ public enum InputFormat {
         return text == FileFormat.CSV ? CSV : JSON_LINES;
     }
 
-    /** As the other {@code rows}. It refuses a line of CSV without any value. */
+    /** As the other {@code rows}. It takes the first line of CSV for the header. */
     public Stream<Map<String, ?>> rows(InputStream input) {
-        return rows(input, CsvRecords.EmptyRows.REFUSE);
+        return rows(input, CsvReading.strict(new Schema(0, List.of())));
     }
 
     /** Each row's values by column name. The stream throws {@link CatalogException}, naming the line, on bad syntax. */
     @SuppressWarnings("unchecked") // JSON names its values with strings.
-    public Stream<Map<String, ?>> rows(InputStream input, CsvRecords.EmptyRows emptyRows) {
+    public Stream<Map<String, ?>> rows(InputStream input, CsvReading reading) {
         return switch (this) {
             case JSON_LINES -> jsonLines(input, Map.class).map(row -> (Map<String, ?>) row);
-            case CSV -> csv(CsvRecords.fromStart(input, emptyRows));
+            case CSV -> csv(CsvRecords.fromStart(input, reading));
         };
     }
 

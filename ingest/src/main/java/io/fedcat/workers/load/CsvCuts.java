@@ -3,6 +3,7 @@ package io.fedcat.workers.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.data.disk.FileRange;
+import io.fedcat.workers.input.CsvRecords;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,12 +30,8 @@ final class CsvCuts {
         this.file = file;
     }
 
-    /**
-     * The last is the file's end.
-     *
-     * @param isSpaced whether spaces may come before a field's quote
-     */
-    List<Long> ends(boolean isSpaced) throws IOException {
+    /** The last is the file's end. */
+    List<Long> ends(CsvRecords.Header header) throws IOException {
         long size = file.size();
         List<Long> lineStarts = new ArrayList<>(List.of(startOfText(size)));
         for (long at = PIECE_BYTES; at < size; at += PIECE_BYTES) {
@@ -49,12 +46,12 @@ final class CsvCuts {
         int stretches = lineStarts.size() - 1;
         List<Boolean> endsQuoted = IntStream.range(0, stretches)
                 .parallel()
-                .mapToObj(i -> endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), false, isSpaced))
+                .mapToObj(i -> endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), false, header))
                 .toList();
         List<Long> ends = new ArrayList<>();
         boolean quoted = false;
         for (int i = 0; i < stretches; i++) {
-            quoted = quoted ? endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), true, isSpaced) : endsQuoted.get(i);
+            quoted = quoted ? endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), true, header) : endsQuoted.get(i);
             if (!quoted) {
                 ends.add(lineStarts.get(i + 1));
             }
@@ -82,7 +79,7 @@ final class CsvCuts {
     }
 
     /** A quote opens only at a field's start, or right after one has closed. Any other, as in {@code 5" disk}, is text. */
-    private boolean endsQuoted(long start, long end, boolean startsQuoted, boolean isSpaced) {
+    private boolean endsQuoted(long start, long end, boolean startsQuoted, CsvRecords.Header header) {
         boolean quoted = startsQuoted;
         long closedAt = -2;
         byte before = '\n';
@@ -93,11 +90,12 @@ final class CsvCuts {
             // The JDK searches a string many bytes at a time.
             String bytes = new String(buffer, 0, count, StandardCharsets.ISO_8859_1);
             for (int i = bytes.indexOf('"'); i >= 0; i = bytes.indexOf('"', i + 1)) {
-                byte last = lastBefore(i, buffer, before, isSpaced);
+                byte last = lastBefore(i, buffer, before, header.isSpaced());
                 closedAt = quoted ? passed + i : closedAt;
-                quoted = !quoted && (last == ',' || last == '\n' || last == '\r' || closedAt == passed + i - 1);
+                quoted = !quoted
+                        && (last == header.separator() || last == '\n' || last == '\r' || closedAt == passed + i - 1);
             }
-            before = lastBefore(count, buffer, before, isSpaced);
+            before = lastBefore(count, buffer, before, header.isSpaced());
             passed += count;
         }
         return quoted;

@@ -10,6 +10,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.workers.edit.ColumnValues;
+import io.fedcat.workers.input.CsvReading;
 import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.FileFormat;
 import java.io.IOException;
@@ -25,27 +26,24 @@ final class CsvPieces implements Pieces {
     private static final int USUAL_COMPRESSION = 5;
 
     private final Path path;
-    private final CsvRecords.EmptyRows emptyRows;
+    private final CsvReading reading;
     private final CsvRecords.Header header;
     private final List<Extent> extents = new ArrayList<>();
 
-    CsvPieces(Path path, CsvRecords.EmptyRows emptyRows) throws IOException {
+    CsvPieces(Path path, CsvReading reading) throws IOException {
         this.path = path;
-        this.emptyRows = emptyRows;
+        this.reading = reading;
         boolean isCompressed = FileFormat.isCompressed(path);
         try (FileChannel file = FileChannel.open(path)) {
             try (InputStream all = FileFormat.decompressed(path, new FileRange(file, 0, file.size()))) {
-                this.header = CsvRecords.fromStart(all, emptyRows).header();
+                this.header = CsvRecords.fromStart(all, reading).header();
             }
-            for (long end : isCompressed ? List.of(file.size()) : new CsvCuts(file).ends(header.isSpaced())) {
+            for (long end : isCompressed ? List.of(file.size()) : new CsvCuts(file).ends(header)) {
                 extents.add(new Extent(end, (end - startOf(extents.size())) * (isCompressed ? USUAL_COMPRESSION : 1)));
             }
             try (InputStream first = bytesOf(file, 0)) {
                 if (extents.size() > 1
-                        && CsvRecords.fromStart(first, emptyRows)
-                                .header()
-                                .names()
-                                .isEmpty()) {
+                        && CsvRecords.fromStart(first, reading).header().names().isEmpty()) {
                     throw ErrorCode.MALFORMED.exception(
                             "expected the names of the columns in the first line; found only blank lines");
                 }
@@ -69,9 +67,9 @@ final class CsvPieces implements Pieces {
         try {
             InputStream bytes = bytesOf(file, piece);
             CsvRecords records = piece == 0
-                    ? CsvRecords.fromStart(bytes, emptyRows)
+                    ? CsvRecords.fromStart(bytes, reading)
                     : CsvRecords.afterHeader(
-                            bytes, header, emptyRows, () -> new CsvCuts(file).linesBefore(startOf(piece)));
+                            bytes, header, reading, () -> new CsvCuts(file).linesBefore(startOf(piece)));
             ColumnType.Kind[] kinds = Arrays.stream(places)
                     .mapToObj(place -> place < 0
                             ? ColumnType.Kind.STRING

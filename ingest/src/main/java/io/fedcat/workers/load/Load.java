@@ -17,9 +17,11 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.DateOrder;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.input.CsvReading;
 import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.FileFormat;
 import io.fedcat.workers.input.FileRows;
@@ -87,6 +89,7 @@ public final class Load {
             @Nullable String again,
             List<String> ignoredColumns,
             CsvRecords.EmptyRows emptyRows,
+            DateOrder dates,
             Copies copies,
             long sectionWeight) {
         public Options(
@@ -94,14 +97,26 @@ public final class Load {
                 @Nullable String again,
                 List<String> ignoredColumns,
                 CsvRecords.EmptyRows emptyRows,
+                DateOrder dates,
                 Copies copies) {
-            this(format, again, ignoredColumns, emptyRows, copies, Section.WEIGHT);
+            this(format, again, ignoredColumns, emptyRows, dates, copies, Section.WEIGHT);
         }
 
         /** With these, whatever has two meanings is refused. */
         public Options(
                 @Nullable Format format, @Nullable String again, List<String> ignoredColumns, long sectionWeight) {
-            this(format, again, ignoredColumns, CsvRecords.EmptyRows.REFUSE, Copies.REFUSE, sectionWeight);
+            this(
+                    format,
+                    again,
+                    ignoredColumns,
+                    CsvRecords.EmptyRows.REFUSE,
+                    DateOrder.UNKNOWN,
+                    Copies.REFUSE,
+                    sectionWeight);
+        }
+
+        CsvReading csvFor(Schema schema) {
+            return new CsvReading(emptyRows, dates, schema, ignoredColumns);
         }
 
         FileFormat formatOf(Path file) {
@@ -191,8 +206,8 @@ public final class Load {
     }
 
     private List<Section> sectionsOf(List<Path> paths, List<Path> fromPipes, Schema schema) throws IOException {
-        List<FoundFile> files =
-                new ArrayList<>(InputPaths.filesOf(paths, schema, LoadHistory.REMEMBERED, this::columnsTakenFrom));
+        List<FoundFile> files = new ArrayList<>(
+                InputPaths.filesOf(paths, schema, LoadHistory.REMEMBERED, file -> columnsTakenFrom(file, schema)));
         fromPipes.forEach(copy -> files.add(FoundFile.withoutDirectories(copy)));
         if (files.isEmpty()) {
             throw ErrorCode.MALFORMED.exception("expected files in %s; found none", paths.get(0));
@@ -203,16 +218,16 @@ public final class Load {
             String place = fromPipes.contains(path)
                     ? LoadedFile.PIPE
                     : path.toAbsolutePath().normalize().toString();
-            LoadedFile file = new LoadedFile(files.get(number), place, options, parquet);
+            LoadedFile file = new LoadedFile(files.get(number), place, options, schema, parquet);
             file.requireColumnsOf(schema);
             return Section.of(file, options.sectionWeight());
         });
         return byFile.stream().flatMap(List::stream).toList();
     }
 
-    private Set<String> columnsTakenFrom(Path file) {
+    private Set<String> columnsTakenFrom(Path file, Schema schema) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        names.addAll(FileRows.columnsOf(file, options.formatOf(file)));
+        names.addAll(FileRows.columnsOf(file, options.formatOf(file), options.csvFor(schema)));
         options.ignoredColumns().forEach(names::remove);
         return names;
     }

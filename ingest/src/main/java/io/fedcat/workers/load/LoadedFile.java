@@ -66,7 +66,7 @@ final class LoadedFile {
     private final List<String> ignored;
 
     /** @param place see {@link #place} */
-    LoadedFile(FoundFile input, String place, Load.Options options, ParquetFiles parquet) {
+    LoadedFile(FoundFile input, String place, Load.Options options, Schema schema, ParquetFiles parquet) {
 
         this.ignored = options.ignoredColumns();
         this.input = input;
@@ -77,7 +77,7 @@ final class LoadedFile {
         this.identity = place.equals(PIPE) ? FileIdentity.OF_A_PIPE : naming(() -> FileIdentity.of(path));
         this.pieces = naming(() -> {
             if (options.formatOf(path) == FileFormat.CSV) {
-                return new CsvPieces(path, options.emptyRows());
+                return new CsvPieces(path, options.csvFor(schema));
             }
             if (!FileFormat.beginsLikeParquet(path)) {
                 throw ErrorCode.MALFORMED.exception(

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.data.row.Values;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.LogField;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -49,7 +50,8 @@ final class Spellings {
             case FLOAT, DOUBLE -> floating(text.strip());
             // No base64 has a backslash.
             case BINARY -> text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : text;
-            case TIMESTAMPTZ -> instant(text.strip());
+            case TIMESTAMPTZ -> instant(DateOrder.UNKNOWN.toIso(text.strip()));
+            case DATE, TIMESTAMP -> DateOrder.UNKNOWN.toIso(text.strip());
             case STRING -> text;
             default -> text.strip();
         };
@@ -59,6 +61,11 @@ final class Spellings {
     static String advice(String text, ColumnType type) {
         if (text.isEmpty()) {
             return ", an empty string. In CSV, write a null as an empty field without quotes";
+        }
+        if (DateOrder.hasTwoMeanings(text.strip())
+                && LogField.isTemporal(type.kind())
+                && type.kind() != ColumnType.Kind.TIME) {
+            return ", whose day and month could be either way round. For CSV, add --date-order dmy or --date-order mdy. Or write it as 2027-01-31";
         }
         return switch (type.kind()) {
             case INT, LONG -> ". Write numbers without units or separators of thousands, and without a fraction";
