@@ -12,6 +12,7 @@ import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.Seal;
+import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.LaneBounds;
@@ -59,6 +60,10 @@ public final class Rules {
     public static boolean mayRefuse(TableState state, Change change, ErrorCode code) {
         if (change instanceof HandOff handOff) {
             return code == ErrorCode.SCHEMA_CHANGED && state.remappedAt() > handOff.schemaId();
+        }
+        if (change instanceof SetProgress) {
+            // The model keeps no notes, and workers race for theirs.
+            return code == ErrorCode.PROGRESS_CHANGED;
         }
         if (change instanceof Seal seal) {
             LaneBounds lanes = state.table().source(seal.source()).lanes();
@@ -117,6 +122,10 @@ public final class Rules {
         }
         if (change instanceof Alter alter) {
             return hasSchema(state, alter.schemaId()) ? SchemaRules.alter(state, alter.edits(), version) : state;
+        }
+        if (change instanceof SetProgress) {
+            // A mover notes the fields that no column reads. No cut shows a note.
+            return state;
         }
         throw new IllegalArgumentException("The workload never sends " + change + ", so there is no rule for it");
     }
