@@ -15,17 +15,11 @@ import org.apache.iceberg.io.FileIO;
  * @param names what the names of all its files vouch for
  */
 record CheckedManifest(Listing listing, ExportedManifest entry, Schema written, MisreadValues.Plainness names) {
-    private static final int MOST_FETCHED_BYTES = 4 << 20;
-
     private record Listed(long rows, long bytes, MisreadValues.Plainness name) {}
 
-    /**
-     * Reading a manifest compares it with its count of rows. An engine would take a truncated manifest for a short one.
-     *
-     * @param find gives the manifest, to be read through the FileIO that it is given
-     */
-    static CheckedManifest read(FileIO io, Function<FileIO, Listing> find) {
-        Listing fetched = find.apply(new FetchedOnce(io, MOST_FETCHED_BYTES));
+    /** Reading a manifest compares it with its count of rows. An engine would take a truncated manifest for a short one. */
+    static CheckedManifest read(FileIO io, Listing listing) {
+        Listing fetched = listing.fetched();
         List<Listed> files = fetched.bareFiles(file ->
                 new Listed(file.recordCount(), file.fileSizeInBytes(), MisreadValues.Plainness.of(file.location())));
         return new CheckedManifest(

@@ -391,12 +391,12 @@ final class ExportedSource {
 
     /** Those that are new are read side by side. */
     private List<CheckedManifest> checkAll(FileBounds bounds) {
-        Map<String, Function<FileIO, Listing>> all = new LinkedHashMap<>();
+        Map<String, Supplier<Listing>> all = new LinkedHashMap<>();
         snapshotListings.forEach(listing -> all.put(
-                listing.manifest().path(), through -> new Listing(through, listing.manifest(), listing.specs())));
+                listing.manifest().path(), () -> listing));
         bounds.manifests().forEach(manifest -> {
             String path = layout.resolveManifest(manifest.path());
-            all.put(path, through -> Listing.loose(through, path, manifest.rows()));
+            all.put(path, () -> Listing.loose(io, path, manifest.rows()));
         });
         Futures.map(
                 MANIFEST_READERS,
@@ -404,7 +404,7 @@ final class ExportedSource {
                 path -> checked.put(
                         path,
                         shared.get(
-                                store, path, () -> CheckedManifest.read(io, Objects.requireNonNull(all.get(path))))));
+                                store, path, () -> CheckedManifest.read(io, Objects.requireNonNull(all.get(path)).get()))));
         return all.keySet().stream()
                 .map(path -> Objects.requireNonNull(checked.get(path)))
                 .collect(Collectors.toCollection(ArrayList::new));

@@ -15,16 +15,9 @@ final class FetchedOnce implements FileIO {
     static final int MOST_BYTES = 256 << 10;
 
     private final FileIO io;
-    private final int mostBytes;
     private final Map<String, InputFile> fetched = new ConcurrentHashMap<>();
 
     FetchedOnce(FileIO io) {
-        this(io, MOST_BYTES);
-    }
-
-    /** @param mostBytes a longer file is read from its store each time */
-    FetchedOnce(FileIO io, int mostBytes) {
-        this.mostBytes = mostBytes;
         this.io = io;
     }
 
@@ -48,8 +41,8 @@ final class FetchedOnce implements FileIO {
     private InputFile fetch(String path) {
         InputFile stored = io.newInputFile(path);
         try (InputStream in = stored.newStream()) {
-            byte[] content = in.readNBytes(mostBytes + 1);
-            return content.length <= mostBytes ? new InMemoryInputFile(stored.location(), content) : stored;
+            byte[] content = in.readNBytes(MOST_BYTES + 1);
+            return content.length <= MOST_BYTES ? new InMemoryInputFile(stored.location(), content) : stored;
         } catch (IOException | RuntimeException forItsReaderToMeetAndExplain) {
             return stored;
         }
