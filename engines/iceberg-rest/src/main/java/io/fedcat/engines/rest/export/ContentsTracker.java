@@ -79,6 +79,10 @@ final class ContentsTracker {
         SnapshotContents from =
                 changed || urgently ? nextBase.take(known, urgently).orElse(known) : known;
         if (!mayServe(from.base(), table, oldestHeld)) {
+            LOG.log(
+                    System.Logger.Level.DEBUG,
+                    () -> "The base of %s, which is %s ms old, cannot serve its cut"
+                            .formatted(table.name(), from.base().age().toMillis()));
             return null;
         }
         current = from.table().changedAt() == table.changedAt() && !changed
@@ -128,8 +132,7 @@ final class ContentsTracker {
             if (areDeathsUnlikely(checked, table)) {
                 onGuess.accept(guess);
             }
-            Futures.await(uploads.durable(
-                    guess.written().stream().map(piece -> piece.file().path())));
+            Futures.await(uploads.durable(guess.writtenToBeRead(from)));
             return guess.withDeathsSince(from, stores);
         } catch (StoreException e) {
             LOG.log(System.Logger.Level.DEBUG, () -> "Could not extend the snapshot of " + table.name(), e);

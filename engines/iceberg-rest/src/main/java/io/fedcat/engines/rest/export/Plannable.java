@@ -96,12 +96,11 @@ public final class Plannable {
         Futures.await(uploads.durable(ofTheFront.stream()));
     }
 
-    /** Anyone may delete the cache. A search notices that of all other files by itself. */
-    boolean hasItsDeletes() {
-        return deletes.anyPath().stream().allMatch(path -> {
-            Futures.await(uploads.durable(Stream.of(path)));
-            return contents.base().store().cache().hasFile(Layout.nameOf(path));
-        });
+    /** Anyone may delete the cache. A search notices that of all other files by itself. It waits until they are durable. */
+    boolean isPresent() {
+        Futures.await(uploads.durable());
+        return deletes.anyPath().stream()
+                .allMatch(path -> contents.base().store().cache().hasFile(Layout.nameOf(path)));
     }
 
     DeleteFiles deletes() {

@@ -60,7 +60,7 @@ public final class ScanPlanner {
         }
         last = new Plannable(stores, dialect, contents, tracker.uploads(), deletes);
         if (oldestHeld.isPresent()) {
-            tracker.prepareNextBase(last::hasItsDeletes);
+            tracker.prepareNextBase(last::isPresent);
         }
         return last;
     }

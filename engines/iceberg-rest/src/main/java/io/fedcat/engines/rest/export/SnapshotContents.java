@@ -156,9 +156,17 @@ record SnapshotContents(
                         .toList());
     }
 
-    /** The second half. A mask is made from the stored file, so all that were written must be durable. */
+    /** The paths of those written files whose masks {@link #withDeathsSince} may make from the stored file. */
+    Stream<String> writtenToBeRead(SnapshotContents earlier) {
+        Set<String> clean = withoutDeadRows(earlier);
+        return written.stream()
+                .filter(piece -> !clean.contains(piece.source()) || piece.sieve().hidesRows())
+                .map(piece -> piece.file().path());
+    }
+
+    /** The second half. The files that are {@link #writtenToBeRead} must be durable. */
     SnapshotContents withDeathsSince(SnapshotContents earlier, Stores stores) {
-        Masks found = earlier.table.edits().dead().equals(table.edits().dead())
+        Masks found = hasTheDeadFilesOf(earlier)
                 ? masks.forCover(stores, table, cover, withoutDeadRows(earlier))
                 : Masks.of(stores, table, base, cover);
         // Only those of new files are judged. An earlier one may stand for other files' too.
@@ -183,7 +191,7 @@ record SnapshotContents(
      */
     private Set<String> withoutDeadRows(SnapshotContents earlier) {
         Set<String> clean = table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.ROWS)
+                .filter(source -> source.kind() == SourceKind.ROWS && hasTheDeadFilesOf(earlier))
                 .map(Source::name)
                 .collect(Collectors.toCollection(HashSet::new));
         table.sources().stream().map(Source::move).filter(Objects::nonNull).forEach(move -> clean.remove(move.to()));
@@ -191,5 +199,9 @@ record SnapshotContents(
                 .filter(piece -> earlier.masks.cached().containsKey(piece.file().path()))
                 .forEach(piece -> clean.remove(piece.source()));
         return clean;
+    }
+
+    private boolean hasTheDeadFilesOf(SnapshotContents earlier) {
+        return earlier.table.edits().dead().equals(table.edits().dead());
     }
 }
