@@ -16,7 +16,7 @@ A busy table's `loadTable` had a p99 of 225 ms with S3's delays, and one load of
 | `FootersOnce`, on 64 threads | Attaching: from 3 a file to 2. A front that the note does not settle: from 15 to 2, and the doubtful columns |
 
 The plan had a pool store a verdict for each manifest. That needs a directory, its collection and a job, and a first front would still wait minutes for it. Attaching reads every footer anyway, and the pointer is trusted and outlives changes of schema.
-The note has only what footers prove. So a `time`, a float that may be 0 or NaN, a name mapping, a nested field or sums of whole files still cost each front one pass. Such an exporter is no longer replaced while it advances.
+The note has only what footers prove. So a `time`, or a float that may be 0 or NaN, still costs the first front one pass. Its verdict goes into the digest that names the manifest's copy, which later fronts list anyway. Files that need copies, and those with sums, cost every front that pass. Such an exporter is no longer replaced while it advances.
 A large attached table's footers are now compared with their manifests when it is attached, and then in turn. Before, each front compared them all as it started.
 
 ## A busy table

@@ -91,6 +91,16 @@ public final class Copies {
         return all;
     }
 
+    /** Of the copies at some paths. */
+    public static Set<UUID> digestsIn(Set<String> paths) {
+        return paths.stream()
+                .flatMap(path -> DIGEST.matcher(path).results())
+                .map(digest -> digest.group(1))
+                .filter(digest -> digest.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"))
+                .map(UUID::fromString)
+                .collect(Collectors.toSet());
+    }
+
     /** The start of a file's name, up to the first dot. No other file of fedcat's has the same. */
     static String stemOf(String path) {
         String stem = Layout.nameOf(path).split("\\.", 2)[0];

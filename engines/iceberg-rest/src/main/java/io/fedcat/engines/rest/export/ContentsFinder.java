@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import io.fedcat.stores.iceberg.cache.IcebergCache;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -239,17 +240,18 @@ final class ContentsFinder {
                 .retainAll(fileStores.stream()
                         .map(source -> open(stores, table, source))
                         .toList());
-        return fileStores.stream()
-                .map(source -> sources.computeIfAbsent(
-                                open(stores, table, source),
-                                store -> new ExportedSource(store, store.io(), forPython, shared, steps))
-                        .export(
-                                source.files(),
-                                Projection.all(table, source),
-                                exported,
-                                mostCopiedBytesOf(table),
-                                isFrugal))
-                .toList();
+        IcebergCache cache = open(stores, table, homeOf(table)).icebergCache();
+        long schemaId = table.schema().id();
+        List<ExportedSource.Export> exports = new ArrayList<>();
+        for (Source source : fileStores) {
+            ExportedSource files = sources.computeIfAbsent(
+                    open(stores, table, source),
+                    store -> new ExportedSource(store, store.io(), forPython, shared, steps));
+            files.findCopiesBy(() -> Copies.digestsIn(cache.listRenumbered(schemaId).keySet()));
+            exports.add(files.export(
+                    source.files(), Projection.all(table, source), exported, mostCopiedBytesOf(table), isFrugal));
+        }
+        return exports;
     }
 
     static Source homeOf(Table table) {

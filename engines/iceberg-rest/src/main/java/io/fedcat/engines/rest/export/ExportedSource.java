@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest.export;
 
+import java.util.UUID;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.util.Futures;
@@ -82,6 +83,7 @@ final class ExportedSource {
     private MisreadValueFinder values = new MisreadValueFinder();
     private Serving serving = new Serving(List.of(), Map.of(), Map.of(), false, false, false);
     private List<FileField> present = List.of();
+    private Supplier<Set<UUID>> copiedManifests = Set::of;
     private @Nullable Snapshot snapshot;
     private List<Listing> snapshotListings = List.of();
     private List<Schema> snapshotSchemas = List.of();
@@ -103,6 +105,11 @@ final class ExportedSource {
         this.outdated = new MisreadFiles(layout, FileField::filterableIn);
         this.misread = new MisreadFiles(layout);
         this.attachedFiles = store.attachedFiles();
+    }
+
+    /** @param digests gives those of the copies that any front has written under the table's present schema */
+    void findCopiesBy(Supplier<Set<UUID>> digests) {
+        copiedManifests = digests;
     }
 
     /** As the other {@code export}, for a store that is too large to be copied. */
@@ -225,7 +232,7 @@ final class ExportedSource {
         return misreadValues;
     }
 
-    /** Unless the attachment has settled it, new manifests are judged one by one, so that all checks share one reading of each footer. */
+    /** Unless the attachment or another front has settled it, new manifests are judged one by one, so that all checks share one reading of each footer. */
     private List<MisreadValueFinder.Misread> judgeAttached(
             String source,
             AttachedFileIO attached,
@@ -238,36 +245,49 @@ final class ExportedSource {
         Optional<ManifestListPointer> pointer =
                 ManifestListPointer.parse(Objects.requireNonNull(snapshot).metadata());
         // Files that have sums are compared with them as they are opened, and so each is opened.
-        Optional<OrdinaryFields> ordinary = pointer.filter(
-                        found -> found.sums() == null || found.sums().isEmpty())
-                .flatMap(OrdinaryFields::in)
-                .filter(found -> serving.isSettledBy(found, written));
-        if (ordinary.isPresent()) {
-            boolean listsOldFiles = serving.fields().stream()
-                    .map(FileField::id)
-                    .anyMatch(ordinary.get().lacking()::contains);
-            manifests.forEach(manifest -> served.computeIfAbsent(
-                    manifest.path(),
-                    unknown -> Optional.of(ServedManifest.ofOrdinary(
-                            manifest,
-                            layout,
-                            serving.fields(),
-                            listsOldFiles,
-                            pointer.orElseThrow().hasDeletes()))));
-            return List.of();
-        }
-        Map<Boolean, List<CheckedManifest>> byKnown =
-                manifests.stream().collect(Collectors.partitioningBy(manifest -> served.containsKey(manifest.path())));
-        List<CheckedManifest> judged = new ArrayList<>(Objects.requireNonNull(byKnown.get(true)));
-        for (CheckedManifest manifest : Objects.requireNonNull(byKnown.get(false))) {
-            judged.add(manifest);
-            try (FootersOnce once = new FootersOnce(attached.io())) {
-                AttachedFileIO files = new AttachedFileIO(once, attached.ids(), attached.fields());
-                judge(source, files, files, columns, judged, written);
+        boolean hasSums = pointer.map(ManifestListPointer::sums).filter(sums -> !sums.isEmpty()).isPresent();
+        Optional<OrdinaryFields> ordinary =
+                pointer.flatMap(OrdinaryFields::in).filter(found -> !hasSums && serving.isSettledBy(found, written));
+        boolean hasDeletes = pointer.filter(ManifestListPointer::hasDeletes).isPresent();
+        List<CheckedManifest> doubtful = new ArrayList<>();
+        List<CheckedManifest> unknown = new ArrayList<>();
+        for (CheckedManifest manifest : manifests) {
+            Optional<ServedManifest> known = served.get(manifest.path());
+            if (known == null) {
+                unknown.add(manifest);
+            } else if (known.orElseThrow().verdict().isEmpty()) {
+                doubtful.add(manifest);
             }
-            steps.incrementAndGet();
         }
-        return judge(source, attached, attached, columns, manifests, written);
+        Set<UUID> copied = unknown.isEmpty() || ordinary.isPresent() || hasSums ? Set.of() : copiedManifests.get();
+        List<MisreadValueFinder.Misread> values = judge(source, attached, attached, columns, doubtful, written);
+        for (CheckedManifest manifest : unknown) {
+            Function<Boolean, ServedManifest> asItIs =
+                    listsOldFiles -> ServedManifest.ofOrdinary(manifest, layout, serving, listsOldFiles, hasDeletes);
+            Optional<ServedManifest> settled = ordinary.map(found -> asItIs.apply(serving.lacksAny(found)))
+                    .or(() -> Stream.of(false, true)
+                            .filter(any -> !copied.isEmpty())
+                            .map(asItIs)
+                            .filter(each -> copied.contains(each.listing(Map.of()).digest()))
+                            .findFirst());
+            if (settled.isEmpty()) {
+                doubtful.add(manifest);
+                int valuesBefore = values.size();
+                try (FootersOnce once = new FootersOnce(attached.io())) {
+                    AttachedFileIO files = new AttachedFileIO(once, attached.ids(), attached.fields());
+                    values = judge(source, files, files, columns, doubtful, written);
+                }
+                steps.incrementAndGet();
+                ServedManifest judged = Objects.requireNonNull(served.get(manifest.path())).orElseThrow();
+                if (!judged.needsNothing() || values.size() > valuesBefore) {
+                    continue;
+                }
+                doubtful.remove(doubtful.size() - 1);
+                settled = Optional.of(asItIs.apply(judged.listsOldFiles()));
+            }
+            served.put(manifest.path(), settled);
+        }
+        return judge(source, attached, attached, columns, doubtful, written);
     }
 
     private boolean hasOldFiles(

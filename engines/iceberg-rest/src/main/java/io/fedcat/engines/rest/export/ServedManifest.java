@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param unbounded by the same, the fields for which it has bounds or counts that could hide rows
  * @param spellings the locations in the manifest that differ from the paths by which fedcat knows their files, by those paths
  * @param listsOldFiles whether an attached file that lacks a field, or has it in a narrower type, is not converted
+ * @param verdict is empty unless all its files are known to need nothing. It goes into the name of its copy, which so tells other fronts.
  */
 record ServedManifest(
         Listing listing,
@@ -51,7 +52,8 @@ record ServedManifest(
         SortedMap<String, Set<Integer>> unbounded,
         Map<String, String> spellings,
         boolean listsOldFiles,
-        boolean isAttached) {
+        boolean isAttached,
+        String verdict) {
 
     /**
      * Empty if one of fedcat's own may be listed as it is.
@@ -93,7 +95,7 @@ record ServedManifest(
                         new TreeMap<>(),
                         copies.keySet().stream().collect(Collectors.toMap(layout::resolve, listed -> listed)),
                         false,
-                        false));
+                        false, ""));
     }
 
     /**
@@ -152,7 +154,7 @@ record ServedManifest(
                 new TreeMap<>(unbounded),
                 spellings,
                 listsOldFiles.get(),
-                true);
+                true, "");
     }
 
     /**
@@ -162,9 +164,7 @@ record ServedManifest(
      */
     static ServedManifest ofOrdinary(
             CheckedManifest manifest,
-            Layout layout,
-            List<FileField> fields,
-            boolean listsOldFiles,
+            Layout layout, Serving serving, boolean listsOldFiles,
             boolean hasDeletes) {
         Map<String, String> spellings = new HashMap<>();
         if (hasDeletes) {
@@ -175,12 +175,16 @@ record ServedManifest(
         return new ServedManifest(
                 manifest.listing(),
                 manifest.entry(),
-                fields,
+                serving.fields(),
                 new TreeMap<>(),
                 new TreeMap<>(),
                 spellings,
                 listsOldFiles,
-                true);
+                true, "ordinary %s %s".formatted(serving, listsOldFiles));
+    }
+
+    boolean needsNothing() {
+        return copies.isEmpty() && unbounded.isEmpty();
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {
@@ -191,7 +195,7 @@ record ServedManifest(
 
     /** @param stored where its {@link #copies} are, by their digests */
     ManifestCopy listing(Map<UUID, Stored> stored) {
-        StringBuilder content = new StringBuilder(listing.manifest().path()).append(fields);
+        StringBuilder content = new StringBuilder(listing.manifest().path()).append(fields).append(verdict);
         copies.values().forEach(copy -> content.append(stored.get(copy.digest())));
         unbounded.values().forEach(ids -> content.append(new TreeSet<>(ids)));
         return new ManifestCopy(

@@ -43,6 +43,10 @@ record Serving(
                                                 IcebergTypes.of(field.type()).equals(schema.findType(field.id()))));
     }
 
+    boolean lacksAny(OrdinaryFields ordinary) {
+        return fields.stream().map(FileField::id).anyMatch(ordinary.lacking()::contains);
+    }
+
     /** Whether an attached file is to be converted. */
     boolean converts(AttachedFile file) {
         MendedFooter footer = file.footer();

@@ -379,11 +379,19 @@ class AttachedTableTest {
         theirs.table().newDelete().deleteFile(first).commit();
         all.commit();
         Table table = tableOver(Stores.inspect(theirs.current().location(), false, null));
-        Files.delete(data.resolve(OrdinaryFields.FROM_FILES - 1 + ".parquet"));
+        Path last = data.resolve(OrdinaryFields.FROM_FILES - 1 + ".parquet");
+        Path hidden = Files.move(last, data.resolve("hidden"));
 
         Throwable failure = catchThrowable(() -> ofLargeTables().export(table));
 
         assertThat(failure).matches(found -> isSettled ? found == null : found instanceof MissingDataException);
+
+        Files.move(hidden, last);
+        ofLargeTables().export(table);
+        Files.delete(last);
+        assertThat(catchThrowable(() -> ofLargeTables().export(table)))
+                .as("a later front's failure")
+                .isNull();
     }
 
     private static void withBounds(FileMetaData footer) {
