@@ -71,19 +71,14 @@ final class ExportedSource {
     private final FileIO io;
     private final Layout layout;
     private final KnownManifests shared;
-    private final AtomicLong steps;
     private final boolean forPython;
     private final Map<String, CheckedManifest> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
-    private final Map<String, Optional<ServedManifest>> served = new HashMap<>();
+    private final FileJudge judge;
     private final AttachedFiles attachedFiles;
     private final FooterScrubber footers;
     private final MisreadFiles outdated;
-    private MisreadFiles misread;
-    private MisreadValueFinder values = new MisreadValueFinder();
-    private Serving serving = new Serving(List.of(), Map.of(), Map.of(), false, false, false);
-    private List<FileField> present = List.of();
-    private Supplier<Set<UUID>> copiedManifests = Set::of;
+    private Serving serving = Serving.NONE;
     private @Nullable Snapshot snapshot;
     private List<Listing> snapshotListings = List.of();
     private List<Schema> snapshotSchemas = List.of();
@@ -95,7 +90,6 @@ final class ExportedSource {
 
     /** @param steps is raised whenever a part of a long export is done */
     ExportedSource(IcebergStore store, FileIO io, boolean forPython, KnownManifests shared, AtomicLong steps) {
-        this.steps = steps;
         this.shared = shared;
         this.forPython = forPython;
         this.store = store;
@@ -103,13 +97,13 @@ final class ExportedSource {
         this.layout = store.layout();
         this.footers = new FooterScrubber(io, layout);
         this.outdated = new MisreadFiles(layout, FileField::filterableIn);
-        this.misread = new MisreadFiles(layout);
+        this.judge = new FileJudge(io, layout, steps);
         this.attachedFiles = store.attachedFiles();
     }
 
-    /** @param digests gives those of the copies that any front has written under the table's present schema */
+    /** See {@link FileJudge#findCopiesBy}. */
     void findCopiesBy(Supplier<Set<UUID>> digests) {
-        copiedManifests = digests;
+        judge.findCopiesBy(digests);
     }
 
     /** As the other {@code export}, for a store that is too large to be copied. */
@@ -131,7 +125,7 @@ final class ExportedSource {
         Set<String> paths = manifests.stream().map(CheckedManifest::path).collect(Collectors.toSet());
         checked.keySet().retainAll(paths);
         fieldsByManifest.keySet().retainAll(paths);
-        served.keySet().retainAll(paths);
+        judge.keepOnly(paths);
 
         manifests.removeIf(manifest -> manifest.entry().files() == 0);
         List<Schema> written = Stream.concat(
@@ -177,11 +171,8 @@ final class ExportedSource {
             allIds.keySet().retainAll(fields.stream().map(FileField::id).collect(Collectors.toSet()));
         }
         Serving wanted = new Serving(fields, newIds, allIds, hasMisleadingIds, isSmall, forPython);
-        if (!serving.equals(wanted) || !present.equals(required)) {
-            serving = wanted;
-            present = required;
-            served.clear();
-        }
+        serving = wanted;
+        judge.serve(wanted, required);
         try {
             return export(columns.source(), all, manifests, written, isFrugal);
         } catch (MisfitFileException e) {
@@ -199,13 +190,13 @@ final class ExportedSource {
         AttachedFileIO attached = isAttached() ? attachedFiles.ioFor(Objects.requireNonNull(snapshot), fields) : null;
         footers.check(manifests.stream().map(CheckedManifest::listing).toList(), attached, serving.isSmall(), isFrugal);
         List<MisreadValueFinder.Misread> misreadValues = attached == null
-                ? judge(source, io, null, columns, manifests, written)
-                : judgeAttached(source, attached, columns, manifests, written);
+                ? judge.judgeOwn(source, columns, manifests, written)
+                : judge.judgeAttached(source, Objects.requireNonNull(snapshot), attached, columns, manifests, written);
 
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ServedManifest> replaced = new ArrayList<>();
         for (CheckedManifest manifest : manifests) {
-            Objects.requireNonNull(served.get(manifest.path()))
+            judge.inPlaceOf(manifest)
                     .ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
         }
         boolean listsOldFiles = forPython
@@ -213,81 +204,6 @@ final class ExportedSource {
                 && !manifests.isEmpty()
                 && hasOldFiles(columns, manifests, replaced, written);
         return new Export(unchanged, replaced, misreadValues, listsOldFiles);
-    }
-
-    /** Settles what is listed for each manifest, and returns the misread values. */
-    private List<MisreadValueFinder.Misread> judge(
-            String source,
-            FileIO files,
-            @Nullable AttachedFileIO attached,
-            List<FileField> columns,
-            List<CheckedManifest> manifests,
-            List<Schema> written) {
-        if (attached == null || !serving.isSmall()) {
-            requireNoneMisread(source, files, columns, manifests, written);
-        }
-        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, columns, manifests);
-        manifests.forEach(
-                manifest -> served.computeIfAbsent(manifest.path(), unknown -> inPlaceOf(manifest, attached)));
-        return misreadValues;
-    }
-
-    /** Unless the attachment or another front has settled it, new manifests are judged one by one, so that all checks share one reading of each footer. */
-    private List<MisreadValueFinder.Misread> judgeAttached(
-            String source,
-            AttachedFileIO attached,
-            List<FileField> columns,
-            List<CheckedManifest> manifests,
-            List<Schema> written) {
-        if (serving.isSmall()) {
-            return judge(source, attached, attached, columns, manifests, written);
-        }
-        Optional<ManifestListPointer> pointer =
-                ManifestListPointer.parse(Objects.requireNonNull(snapshot).metadata());
-        // Files that have sums are compared with them as they are opened, and so each is opened.
-        boolean hasSums = pointer.map(ManifestListPointer::sums).filter(sums -> !sums.isEmpty()).isPresent();
-        Optional<OrdinaryFields> ordinary =
-                pointer.flatMap(OrdinaryFields::in).filter(found -> !hasSums && serving.isSettledBy(found, written));
-        boolean hasDeletes = pointer.filter(ManifestListPointer::hasDeletes).isPresent();
-        List<CheckedManifest> doubtful = new ArrayList<>();
-        List<CheckedManifest> unknown = new ArrayList<>();
-        for (CheckedManifest manifest : manifests) {
-            Optional<ServedManifest> known = served.get(manifest.path());
-            if (known == null) {
-                unknown.add(manifest);
-            } else if (known.orElseThrow().verdict().isEmpty()) {
-                doubtful.add(manifest);
-            }
-        }
-        Set<UUID> copied = unknown.isEmpty() || ordinary.isPresent() || hasSums ? Set.of() : copiedManifests.get();
-        List<MisreadValueFinder.Misread> values = judge(source, attached, attached, columns, doubtful, written);
-        for (CheckedManifest manifest : unknown) {
-            Function<Boolean, ServedManifest> asItIs =
-                    listsOldFiles -> ServedManifest.ofOrdinary(manifest, layout, serving, listsOldFiles, hasDeletes);
-            Optional<ServedManifest> settled = ordinary.map(found -> asItIs.apply(serving.lacksAny(found)))
-                    .or(() -> Stream.of(false, true)
-                            .filter(any -> !copied.isEmpty())
-                            .map(asItIs)
-                            .filter(each -> copied.contains(each.listing(Map.of()).digest()))
-                            .findFirst());
-            if (settled.isEmpty()) {
-                doubtful.add(manifest);
-                int valuesBefore = values.size();
-                try (FootersOnce once = new FootersOnce(attached.io())) {
-                    AttachedFileIO files = new AttachedFileIO(once, attached.ids(), attached.fields());
-                    values = judge(source, files, files, columns, doubtful, written);
-                }
-                steps.incrementAndGet();
-                ServedManifest judged = Objects.requireNonNull(served.get(manifest.path())).orElseThrow();
-                if (!judged.needsNothing() || values.size() > valuesBefore) {
-                    continue;
-                }
-                doubtful.remove(doubtful.size() - 1);
-                settled = Optional.of(asItIs.apply(judged.listsOldFiles()));
-            }
-            served.put(manifest.path(), settled);
-        }
-        return judge(source, attached, attached, columns, doubtful, written);
     }
 
     private boolean hasOldFiles(
@@ -305,16 +221,6 @@ final class ExportedSource {
         return outdated.first(
                         io, manifests.stream().map(CheckedManifest::listing).toList(), columns, written, true)
                 .isPresent();
-    }
-
-    /** Empty for a manifest that may be listed as it is. */
-    private Optional<ServedManifest> inPlaceOf(CheckedManifest manifest, @Nullable AttachedFileIO attached) {
-        Listing listing = manifest.listing();
-        ExportedManifest entry = manifest.entry();
-        return attached == null
-                ? ServedManifest.ofOwn(
-                        entry, listing, layout, new AttachedFileIO(io, Map.of(), serving.fields()), present)
-                : Optional.of(ServedManifest.ofAttached(entry, listing, layout, attached, serving));
     }
 
     /** Whether a manifest of fedcat's own may need a copy because of this field. */
@@ -338,50 +244,6 @@ final class ExportedSource {
         return snapshot != null && snapshot.wasAttached();
     }
 
-    /** Returns the values that hide no rows. Those that could in one of fedcat's own files have been refused by their footer. */
-    private List<MisreadValueFinder.Misread> requireNoneHidden(
-            String source, FileIO opener, List<FileField> fields, List<CheckedManifest> manifests) {
-        Map<String, Supplier<List<String>>> files = new HashMap<>();
-        List<FileField> suspects = MisreadValues.suspectsAmong(fields);
-        manifests.stream()
-                .filter(manifest -> !manifest.names().rulesOut(suspects))
-                .forEach(manifest -> files.put(
-                        manifest.path(), () -> manifest.listing().bareFiles(file -> layout.resolve(file.location()))));
-        List<MisreadValueFinder.Misread> found = values.in(opener, files, fields);
-        for (MisreadValueFinder.Misread each : found) {
-            if (each.found().hidesRows() && isAttached() && !serving.isSmall()) {
-                throw new NotExportableException(
-                        "expected files in '%s' that stock engines filter rightly; found %s, in which %s. Read this table with fedcat's plugins"
-                                .formatted(source, each.found().file(), each.describe()));
-            }
-        }
-        return found;
-    }
-
-    private void requireNoneMisread(
-            String source,
-            FileIO opener,
-            List<FileField> fields,
-            List<CheckedManifest> manifests,
-            List<Schema> written) {
-        boolean attached = isAttached();
-        List<Listing> doubtful = manifests.stream()
-                .filter(manifest -> attached || manifest.names() == MisreadValues.Plainness.NONE)
-                .map(CheckedManifest::listing)
-                .toList();
-        misread.first(opener, doubtful, fields, written, !attached).ifPresent(found -> {
-            throw new NotExportableException(
-                    "expected files in '%s' that stock engines filter rightly; found %s, in which %s. %s"
-                            .formatted(
-                                    source,
-                                    found.file().location(),
-                                    found.reason(),
-                                    attached
-                                            ? "Read this table with fedcat's plugins"
-                                            : "An earlier release wrote it. Run 'fedcat folder TABLE --rewrite --once'"));
-        });
-    }
-
     private void loadSnapshot(@Nullable Snapshot wanted) {
         if (Objects.equals(wanted, snapshot)) {
             return;
@@ -398,9 +260,7 @@ final class ExportedSource {
         if (wanted != null && wanted.wasAttached() && !idsIn(wanted).equals(idsIn(snapshot))) {
             // The same files now have other fields.
             fieldsByManifest.clear();
-            served.clear();
-            misread = new MisreadFiles(layout);
-            values = new MisreadValueFinder();
+            judge.forgetAll();
         }
         snapshot = wanted;
     }

@@ -27,6 +27,7 @@ record Serving(
         boolean hasMisleadingIds,
         boolean isSmall,
         boolean forPython) {
+    static final Serving NONE = new Serving(List.of(), Map.of(), Map.of(), false, false, false);
 
     /**
      * Whether a large attached store's files are known to be listed as they are.
