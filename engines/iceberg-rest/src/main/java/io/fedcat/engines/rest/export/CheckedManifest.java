@@ -4,7 +4,6 @@ import io.fedcat.stores.iceberg.metadata.Listing;
 import io.fedcat.stores.parquet.MisreadValues;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.FileIO;
 

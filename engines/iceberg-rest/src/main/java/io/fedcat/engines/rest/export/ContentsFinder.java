@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import io.fedcat.stores.iceberg.cache.IcebergCache;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -21,6 +20,7 @@ import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.iceberg.Copies;
 import io.fedcat.stores.iceberg.IcebergStore;
+import io.fedcat.stores.iceberg.cache.IcebergCache;
 import io.fedcat.stores.iceberg.metadata.Schemas;
 import io.fedcat.stores.location.Location;
 import io.fedcat.stores.parquet.Copy;
@@ -247,7 +247,8 @@ final class ContentsFinder {
             ExportedSource files = sources.computeIfAbsent(
                     open(stores, table, source),
                     store -> new ExportedSource(store, store.io(), forPython, shared, steps));
-            files.findCopiesBy(() -> Copies.digestsIn(cache.listRenumbered(schemaId).keySet()));
+            files.findCopiesBy(
+                    () -> Copies.digestsIn(cache.listRenumbered(schemaId).keySet()));
             exports.add(files.export(
                     source.files(), Projection.all(table, source), exported, mostCopiedBytesOf(table), isFrugal));
         }

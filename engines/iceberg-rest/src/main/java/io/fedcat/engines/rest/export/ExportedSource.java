@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.UUID;
 import io.fedcat.data.error.NotExportableException;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.util.Futures;
@@ -9,8 +8,6 @@ import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
-import io.fedcat.stores.attach.ManifestListPointer;
-import io.fedcat.stores.attach.OrdinaryFields;
 import io.fedcat.stores.iceberg.IcebergStore;
 import io.fedcat.stores.iceberg.MisreadFiles;
 import io.fedcat.stores.iceberg.attached.AttachedFiles;
@@ -22,22 +19,19 @@ import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
 import io.fedcat.stores.parquet.AttachedFileIO;
 import io.fedcat.stores.parquet.FileField;
 import io.fedcat.stores.parquet.FooterCheck;
-import io.fedcat.stores.parquet.FootersOnce;
 import io.fedcat.stores.parquet.MisfitFileException;
 import io.fedcat.stores.parquet.MisreadRows;
-import io.fedcat.stores.parquet.MisreadValues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -196,8 +190,7 @@ final class ExportedSource {
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ServedManifest> replaced = new ArrayList<>();
         for (CheckedManifest manifest : manifests) {
-            judge.inPlaceOf(manifest)
-                    .ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
+            judge.inPlaceOf(manifest).ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
         }
         boolean listsOldFiles = forPython
                 && !serving.isSmall()
@@ -272,8 +265,7 @@ final class ExportedSource {
     /** Those that are new are read side by side. */
     private List<CheckedManifest> checkAll(FileBounds bounds) {
         Map<String, Supplier<Listing>> all = new LinkedHashMap<>();
-        snapshotListings.forEach(listing -> all.put(
-                listing.manifest().path(), () -> listing));
+        snapshotListings.forEach(listing -> all.put(listing.manifest().path(), () -> listing));
         bounds.manifests().forEach(manifest -> {
             String path = layout.resolveManifest(manifest.path());
             all.put(path, () -> Listing.loose(io, path, manifest.rows()));
@@ -284,7 +276,11 @@ final class ExportedSource {
                 path -> checked.put(
                         path,
                         shared.get(
-                                store, path, () -> CheckedManifest.read(io, Objects.requireNonNull(all.get(path)).get()))));
+                                store,
+                                path,
+                                () -> CheckedManifest.read(
+                                        io,
+                                        Objects.requireNonNull(all.get(path)).get()))));
         return all.keySet().stream()
                 .map(path -> Objects.requireNonNull(checked.get(path)))
                 .collect(Collectors.toCollection(ArrayList::new));

@@ -1,45 +1,27 @@
 package io.fedcat.engines.rest.export;
 
-import java.util.UUID;
 import io.fedcat.data.error.NotExportableException;
-import io.fedcat.data.row.Projection;
-import io.fedcat.data.util.Futures;
-import io.fedcat.data.util.SharedThreads;
-import io.fedcat.model.schema.ColumnType.Kind;
-import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.Source;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.attach.OrdinaryFields;
-import io.fedcat.stores.iceberg.IcebergStore;
 import io.fedcat.stores.iceberg.MisreadFiles;
-import io.fedcat.stores.iceberg.attached.AttachedFiles;
-import io.fedcat.stores.iceberg.attached.AttachedSnapshot;
 import io.fedcat.stores.iceberg.io.Layout;
 import io.fedcat.stores.iceberg.metadata.Listing;
-import io.fedcat.stores.iceberg.metadata.Ranges;
-import io.fedcat.stores.iceberg.metadata.StoredSnapshot;
 import io.fedcat.stores.parquet.AttachedFileIO;
 import io.fedcat.stores.parquet.FileField;
-import io.fedcat.stores.parquet.FooterCheck;
 import io.fedcat.stores.parquet.FootersOnce;
-import io.fedcat.stores.parquet.MisfitFileException;
-import io.fedcat.stores.parquet.MisreadRows;
 import io.fedcat.stores.parquet.MisreadValues;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.FileIO;
@@ -115,16 +97,16 @@ final class FileJudge {
         if (attached == null || !serving.isSmall()) {
             requireNoneMisread(source, files, attached != null, columns, manifests, written);
         }
-        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, attached != null, columns, manifests);
-        manifests.forEach(
-                manifest -> served.computeIfAbsent(manifest.path(), unknown -> standIn(manifest, attached)));
+        List<MisreadValueFinder.Misread> misreadValues =
+                requireNoneHidden(source, files, attached != null, columns, manifests);
+        manifests.forEach(manifest -> served.computeIfAbsent(manifest.path(), unknown -> standIn(manifest, attached)));
         return misreadValues;
     }
 
     /** Unless the attachment or another front has settled it, new manifests are judged one by one, so that all checks share one reading of each footer. */
     List<MisreadValueFinder.Misread> judgeAttached(
             String source,
- Snapshot snapshot,
+            Snapshot snapshot,
             AttachedFileIO attached,
             List<FileField> columns,
             List<CheckedManifest> manifests,
@@ -132,10 +114,11 @@ final class FileJudge {
         if (serving.isSmall()) {
             return judge(source, attached, attached, columns, manifests, written);
         }
-        Optional<ManifestListPointer> pointer =
-                ManifestListPointer.parse(snapshot.metadata());
+        Optional<ManifestListPointer> pointer = ManifestListPointer.parse(snapshot.metadata());
         // Files that have sums are compared with them as they are opened, and so each is opened.
-        boolean hasSums = pointer.map(ManifestListPointer::sums).filter(sums -> !sums.isEmpty()).isPresent();
+        boolean hasSums = pointer.map(ManifestListPointer::sums)
+                .filter(sums -> !sums.isEmpty())
+                .isPresent();
         Optional<OrdinaryFields> ordinary =
                 pointer.flatMap(OrdinaryFields::in).filter(fields -> !hasSums && serving.isSettledBy(fields, written));
         boolean hasDeletes = pointer.filter(ManifestListPointer::hasDeletes).isPresent();
@@ -158,7 +141,8 @@ final class FileJudge {
                     .or(() -> Stream.of(false, true)
                             .filter(any -> !copied.isEmpty())
                             .map(asItIs)
-                            .filter(each -> copied.contains(each.listing(Map.of()).digest()))
+                            .filter(each ->
+                                    copied.contains(each.listing(Map.of()).digest()))
                             .findFirst());
             if (settled.isEmpty()) {
                 doubtful.add(manifest);
@@ -168,7 +152,8 @@ final class FileJudge {
                     found = judge(source, files, files, columns, doubtful, written);
                 }
                 steps.incrementAndGet();
-                ServedManifest judged = Objects.requireNonNull(served.get(manifest.path())).orElseThrow();
+                ServedManifest judged =
+                        Objects.requireNonNull(served.get(manifest.path())).orElseThrow();
                 if (!judged.needsNothing() || found.size() > valuesBefore) {
                     continue;
                 }
@@ -212,7 +197,8 @@ final class FileJudge {
 
     private void requireNoneMisread(
             String source,
-            FileIO opener, boolean attached,
+            FileIO opener,
+            boolean attached,
             List<FileField> fields,
             List<CheckedManifest> manifests,
             List<Schema> written) {

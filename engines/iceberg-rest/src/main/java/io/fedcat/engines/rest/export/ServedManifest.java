@@ -95,7 +95,8 @@ record ServedManifest(
                         new TreeMap<>(),
                         copies.keySet().stream().collect(Collectors.toMap(layout::resolve, listed -> listed)),
                         false,
-                        false, ""));
+                        false,
+                        ""));
     }
 
     /**
@@ -154,7 +155,8 @@ record ServedManifest(
                 new TreeMap<>(unbounded),
                 spellings,
                 listsOldFiles.get(),
-                true, "");
+                true,
+                "");
     }
 
     /**
@@ -163,9 +165,7 @@ record ServedManifest(
      * @param hasDeletes only then do the {@link #spellings} matter
      */
     static ServedManifest ofOrdinary(
-            CheckedManifest manifest,
-            Layout layout, Serving serving, boolean listsOldFiles,
-            boolean hasDeletes) {
+            CheckedManifest manifest, Layout layout, Serving serving, boolean listsOldFiles, boolean hasDeletes) {
         Map<String, String> spellings = new HashMap<>();
         if (hasDeletes) {
             manifest.listing().bareFiles(DataFile::location).stream()
@@ -180,7 +180,8 @@ record ServedManifest(
                 new TreeMap<>(),
                 spellings,
                 listsOldFiles,
-                true, "ordinary %s %s".formatted(serving, listsOldFiles));
+                true,
+                "ordinary %s %s".formatted(serving, listsOldFiles));
     }
 
     boolean needsNothing() {
@@ -195,7 +196,8 @@ record ServedManifest(
 
     /** @param stored where its {@link #copies} are, by their digests */
     ManifestCopy listing(Map<UUID, Stored> stored) {
-        StringBuilder content = new StringBuilder(listing.manifest().path()).append(fields).append(verdict);
+        StringBuilder content =
+                new StringBuilder(listing.manifest().path()).append(fields).append(verdict);
         copies.values().forEach(copy -> content.append(stored.get(copy.digest())));
         unbounded.values().forEach(ids -> content.append(new TreeSet<>(ids)));
         return new ManifestCopy(

@@ -160,7 +160,8 @@ record SnapshotContents(
     Stream<String> writtenToBeRead(SnapshotContents earlier) {
         Set<String> clean = withoutDeadRows(earlier);
         return written.stream()
-                .filter(piece -> !clean.contains(piece.source()) || piece.sieve().hidesRows())
+                .filter(piece ->
+                        !clean.contains(piece.source()) || piece.sieve().hidesRows())
                 .map(piece -> piece.file().path());
     }
 
