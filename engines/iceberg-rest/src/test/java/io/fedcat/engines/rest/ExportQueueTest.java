@@ -61,6 +61,33 @@ class ExportQueueTest {
     }
 
     @Test
+    void anExportThatAdvancesIsNotStuck() {
+        AtomicLong steps = new AtomicLong();
+        ExportQueue<Long> queue = new ExportQueue<>(
+                new ExportQueue.Exporter<>() {
+                    @Override
+                    public CompletableFuture<Long> export(Table table, OptionalLong oldestHeld) {
+                        return completedFuture(table.changedAt());
+                    }
+
+                    @Override
+                    public long steps() {
+                        return steps.get();
+                    }
+                },
+                started::add,
+                now::get);
+        Duration minute = Duration.ofMinutes(1);
+        var unused = queue.request(at(5), () -> 3, this::noCut);
+
+        now.addAndGet(2 * minute.toNanos());
+        steps.incrementAndGet();
+        assertThat(queue.isStuckFor(minute)).isFalse();
+        now.addAndGet(2 * minute.toNanos());
+        assertThat(queue.isStuckFor(minute)).isTrue();
+    }
+
+    @Test
     void noRequestGetsAnExportThatBeganBeforeIt() {
         ExportQueue<Long> queue =
                 new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
