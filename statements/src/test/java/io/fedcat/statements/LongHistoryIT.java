@@ -1,5 +1,8 @@
 package io.fedcat.statements;
 
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.fedcat.statements.CountingFileIO.requestsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,46 +58,57 @@ import org.roaringbitmap.RoaringBitmap;
 /** Counts what readers ask of an object store. Every file's origins span nearly all, so their bounds rule out none. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
 class LongHistoryIT {
-    private static final TableName TABLE = TableName.parse("port.loads");
     private static final String BUCKET = "counted://bucket";
     private static final int ROWS = 10;
     private static final StoreSettings SETTINGS =
             new StoreSettings(Map.of(BUCKET, Map.of("io-impl", CountingFileIO.class.getName())));
 
+    private static final AtomicInteger TABLES = new AtomicInteger();
+
     @TempDir
-    private Path dir;
+    private static Path dir;
 
-    private LocalCluster cluster;
-    private FedcatClient client;
-    private int originLane;
+    private static LocalCluster cluster;
+    private static FedcatClient client;
+
+    private final TableName name = TableName.parse("port.loads_" + TABLES.incrementAndGet());
     private final Stores stores = new Stores(SETTINGS);
+    private int originLane;
 
-    @BeforeEach
-    void start() {
-        CountingFileIO.FILES.clear();
+    @BeforeAll
+    static void start() {
         cluster = LocalCluster.in(dir.resolve("cluster"))
                 .retention(Duration.ofSeconds(2))
                 .inMemory()
                 .start();
         client = FedcatClient.connect(cluster.clientOptions());
+    }
+
+    @AfterAll
+    static void stop() {
+        try (LocalCluster nodes = cluster) {
+            client.close();
+        }
+    }
+
+    @BeforeEach
+    void create() {
+        CountingFileIO.FILES.clear();
         client.submit(Commit.of(
                         "ana",
                         new CreateTable(
-                                TABLE,
+                                name,
                                 List.of(new ColumnSpec("id", ColumnType.parse("long"), false)),
                                 List.of(
-                                        SourceSpec.log("log", dir.resolve("log").toString(), 1),
+                                        SourceSpec.log("log", dir.resolve(name.name()).toString(), 1),
                                         SourceSpec.files("files", BUCKET + "/files")))))
                 .join()
                 .orThrow();
     }
 
     @AfterEach
-    void stop() {
-        try (LocalCluster nodes = cluster;
-                FedcatClient open = client) {
-            stores.close();
-        }
+    void close() {
+        stores.close();
     }
 
     @Test
@@ -179,7 +193,7 @@ class LongHistoryIT {
             assertThat(requestsOf(() -> assertAnswer(cold, "count(*)", "", 10_009)))
                     .isEmpty();
             assertThat(new SqlEngine(cold, new SqlOptions(2, 512, 10))
-                            .query("SELECT count(DISTINCT id) FROM port.loads", CutSource.newest(client))
+                            .query("SELECT count(DISTINCT id) FROM " + name, CutSource.newest(client))
                             .toList())
                     .containsExactly(List.of(10_009L));
         }
@@ -254,7 +268,7 @@ class LongHistoryIT {
 
     private void assertAnswer(Stores reader, String value, String condition, long expected) {
         assertThat(new SqlEngine(reader)
-                        .query("SELECT " + value + " FROM port.loads" + condition, CutSource.newest(client))
+                        .query("SELECT " + value + " FROM " + name + condition, CutSource.newest(client))
                         .toList())
                 .containsExactly(List.of(expected));
     }
@@ -270,7 +284,7 @@ class LongHistoryIT {
     private void delete(long id) {
         try (Stores own = new Stores(SETTINGS)) {
             assertThat(new Statements(client, own, "ana")
-                            .execute("DELETE FROM port.loads WHERE id = " + id)
+                            .execute("DELETE FROM " + name + " WHERE id = " + id)
                             .rows())
                     .isOne();
         }
@@ -304,6 +318,6 @@ class LongHistoryIT {
     }
 
     private WorkerContext context(Stores own) {
-        return WorkerContext.of(client, own, TABLE, "worker").withListener(event -> {});
+        return WorkerContext.of(client, own, name, "worker").withListener(event -> {});
     }
 }
