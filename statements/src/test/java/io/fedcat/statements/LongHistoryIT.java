@@ -98,7 +98,7 @@ class LongHistoryIT {
                         "ana",
                         new CreateTable(
                                 name,
-                                List.of(new ColumnSpec("id", ColumnType.parse("long"), false)),
+                                List.of(new ColumnSpec("id", ColumnType.parse("long"), false), new ColumnSpec("negated", ColumnType.parse("long"), false)),
                                 List.of(
                                         SourceSpec.log("log", dir.resolve(name.name()).toString(), 1),
                                         SourceSpec.files("files", BUCKET + "/files")))))
@@ -200,6 +200,15 @@ class LongHistoryIT {
     }
 
     @Test
+    void aManifestIsNotReadAgainForAColumnThatRulesItOut() {
+        writeHistory(3);
+        assertAnswer(stores, "count(*)", " WHERE id > 20", 9);
+
+        assertThat(requestsOf(() -> assertAnswer(stores, "count(*)", " WHERE negated > 0", 0))).isEmpty();
+        assertAnswer(stores, "count(*)", " WHERE negated < -20", 9);
+    }
+
+    @Test
     void aCountOfFewerFilesNoticesALostOne() {
         writeHistory(3);
         CountingFileIO.FILES.remove(dataFiles(CountingFileIO.paths().toList()).get(0));
@@ -238,7 +247,7 @@ class LongHistoryIT {
                                                 rows.add(Row.of(
                                                         staged.originOf(row * count + file),
                                                         row,
-                                                        (long) file * ROWS + row));
+                                                        (long) file * ROWS + row, -((long) file * ROWS + row)));
                                             }
                                             turn.noteProgress();
                                             return files.write(new ArrayDeque<>(List.of(rows.build()))::poll);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Finds an edit's rows again in the few files that they were read from. The edit then stores where they are, and no reader searches the rest. */
 public final class KilledRows {
     /** A statement that has read very many files leaves the others to the folder. */
-    private static final Duration LONGEST = Duration.ofSeconds(20);
+    private static final Duration LONGEST = Duration.ofMinutes(1);
 
     private KilledRows() {}
 

@@ -1,5 +1,6 @@
 package io.fedcat.stores.dead;
 
+import io.fedcat.data.row.Origin;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
@@ -55,6 +56,16 @@ public final class OriginRuns {
         DeadSet.Builder found = new DeadSet.Builder();
         RoaringBitmap rows = rowsOf(origins, found::add);
         return rows.isEmpty() ? Optional.empty() : Optional.of(new SettledDeaths.InFile(file, rows, found.build()));
+    }
+
+    /** Below 0 if an origin comes before the file's rows of its lane, above 0 if after the last run's start, and otherwise 0. */
+    public int sideOf(Origin origin) {
+        long[] ofBlock = runs.get(Block.of(origin.source(), origin.lane(), origin.position()));
+        long low = Integer.toUnsignedLong((int) origin.position());
+        if (ofBlock == null) {
+            return 0;
+        }
+        return low < ofBlock[0] >>> ROW_BITS ? -1 : low > ofBlock[ofBlock.length - 1] >>> ROW_BITS ? 1 : 0;
     }
 
     private RoaringBitmap rowsOf(DeadSet dead, ObjIntConsumer<Block> found) {

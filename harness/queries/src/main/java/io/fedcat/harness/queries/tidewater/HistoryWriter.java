@@ -1,5 +1,10 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.workers.edit.KilledRows;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.data.row.BatchReader;
@@ -109,7 +114,16 @@ final class HistoryWriter {
             IntStream.range(0, history.dead())
                     .forEach(death ->
                             changes.kill(history.origin(history.fileOfDeath(death), history.rowOfDeath(death))));
-            return changes.build();
+            RowChanges killing = changes.build();
+            // A statement too stores where its rows were, among the files that it has read.
+            Set<String> read = IntStream.range(0, history.dead())
+                    .mapToObj(death -> data + HexFormat.of().toHexDigits(Mix.of(history.fileOfDeath(death))))
+                    .collect(Collectors.toSet());
+            KilledRows.note(context.stores(), killing, source -> TableScan.of(cut.table())
+                    .splits(context.stores(), source)
+                    .filter(split -> source.name().equals(FILES)
+                            && read.contains(((Split.OfFile) split).file().path().substring(0, data.length() + 16))));
+            return killing;
         });
     }
 

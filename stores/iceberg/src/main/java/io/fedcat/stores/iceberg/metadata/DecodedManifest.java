@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DecodedManifest implements ManifestCache.Sized {
     private static final int FILES_PER_BLOCK = 128;
+    private static final int MOST_OTHER_FIELDS = 16;
     private static final int BYTES_PER_MANIFEST = 4096;
     private static final int BYTES_PER_FILE = 80;
     private static final int BYTES_PER_RANGE = 100;
@@ -33,19 +34,29 @@ public final class DecodedManifest implements ManifestCache.Sized {
     /** For each field, its range in each file, or null where the manifest has none. */
     private final Map<Ranges.Field, List<DataFile.@Nullable Range>> ranges = new HashMap<>();
 
-    /** The same for each block of files. */
+    /** The same for each block of files, and for some other fields. */
     private final Map<Ranges.Field, List<DataFile.@Nullable Range>> blockRanges = new HashMap<>();
 
     /** Reads the manifest. */
     public DecodedManifest(Listing listing, Schema written, Set<Ranges.Field> fields, Layout layout) {
         this.written = written;
         fields.forEach(field -> ranges.put(field, new ArrayList<>()));
+        // Nearly all the work is in parsing the bounds, so the next query's fields get their outlines too.
+        Map<Ranges.Field, BlockRanges> others = new HashMap<>();
+        if (!fields.isEmpty()) {
+            Ranges.fieldsOf(written).stream()
+                    .filter(field -> !fields.contains(field))
+                    .limit(MOST_OTHER_FIELDS)
+                    .forEach(field -> others.put(field, new BlockRanges()));
+        }
         Function<org.apache.iceberg.DataFile, Entry> decode = file -> {
+            others.forEach((field, blocks) -> blocks.add(field.rangeIfOfItsType(file)));
             ranges.forEach((field, column) -> column.add(field.rangeIn(file)));
             return new Entry(layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes());
         };
         this.entries = fields.isEmpty() ? listing.bareFiles(decode) : listing.files(decode);
-        ranges.forEach((field, column) -> blockRanges.put(field, byBlock(column)));
+        ranges.forEach((field, column) -> column.forEach(others.computeIfAbsent(field, own -> new BlockRanges())::add));
+        others.forEach((field, blocks) -> blockRanges.put(field, blocks.ranges));
     }
 
     /** The ranges of a manifest's blocks: a hundredth of its size, and enough to pass over it. It stays cached when the whole does not. */
@@ -110,17 +121,19 @@ public final class DecodedManifest implements ManifestCache.Sized {
                 + entries.size() * (BYTES_PER_FILE + (long) BYTES_PER_RANGE * ranges.size());
     }
 
-    /** A block has no range if any of its files has none. */
-    private static List<DataFile.@Nullable Range> byBlock(List<DataFile.@Nullable Range> byFile) {
-        List<DataFile.@Nullable Range> blocks = new ArrayList<>();
-        for (int first = 0; first < byFile.size(); first += FILES_PER_BLOCK) {
-            DataFile.Range block = byFile.get(first);
-            for (DataFile.Range range : byFile.subList(first, Math.min(first + FILES_PER_BLOCK, byFile.size()))) {
-                block = block == null || range == null ? null : block.span(range);
+    /** It is given each file's range in turn. A block has none if any of its files has none. */
+    private static final class BlockRanges {
+        private final List<DataFile.@Nullable Range> ranges = new ArrayList<>();
+        private int files;
+
+        void add(DataFile.@Nullable Range range) {
+            if (files++ % FILES_PER_BLOCK == 0) {
+                ranges.add(range);
+            } else {
+                DataFile.Range block = ranges.get(ranges.size() - 1);
+                ranges.set(ranges.size() - 1, block == null || range == null ? null : block.span(range));
             }
-            blocks.add(block);
         }
-        return blocks;
     }
 
     /** Shows the ranges of one file or block after another, so that ruling one out allocates nothing. */

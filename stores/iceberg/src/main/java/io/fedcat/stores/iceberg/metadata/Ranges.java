@@ -28,6 +28,15 @@ public final class Ranges {
             return least == null || most == null ? null : new DataFile.Range(value(least), value(most));
         }
 
+        /** For a field that nobody has asked for, and that may once have had another type. Nobody asks for its ranges then. */
+        DataFile.@Nullable Range rangeIfOfItsType(org.apache.iceberg.DataFile file) {
+            try {
+                return rangeIn(file);
+            } catch (RuntimeException ofAnotherType) {
+                return null;
+            }
+        }
+
         private Object value(ByteBuffer bound) {
             return IcebergTypes.toValue(Conversions.fromByteBuffer(stored, bound), type);
         }
@@ -55,6 +64,16 @@ public final class Ranges {
                 byColumn.put(field.id(), new Field(field.id(), field.type(), IcebergTypes.of(field.type())));
             }
         }
+    }
+
+    /** The fields of a manifest's schema that have ranges, as a query asks for them while their columns keep these types. */
+    static List<Field> fieldsOf(Schema written) {
+        return written.columns().stream()
+                .flatMap(column -> IcebergTypes.toColumnType(column.type())
+                        .filter(IcebergTypes::hasRange)
+                        .map(type -> new Field(column.fieldId(), type, IcebergTypes.of(type)))
+                        .stream())
+                .toList();
     }
 
     /**
