@@ -46,11 +46,12 @@ public final class SignedFiles {
     /** Well within the usual retention, after which a row store cannot say what has changed since. */
     private static final Duration REGISTER_EVERY = Duration.ofMinutes(1);
 
-    /** A front writes an index every few seconds at most, and a renderer then another. */
-    private static final int INDEXES_TRIED = 4;
+    /** So many rows are quicker to read from their own store than other files are to find on an object store. */
+    private static final long FEW_ROWS = 4_096;
 
     private final TableCache cache;
     private final Stores stores;
+    private final RenderersChunks renderers = new RenderersChunks(TableCache.UPKEEP);
 
     /** It is empty for a file that no worker has signed. What was signed stays true, even if the file is replaced. */
     private final Cache<String, Optional<OpenedFile>> byPath = Caffeine.newBuilder()
@@ -171,25 +172,28 @@ public final class SignedFiles {
             if (cover.gaps().isEmpty() || listed.stream().allMatch(this::mayBeSigned)) {
                 return cover;
             }
-            List<Chunk> more = Stream.concat(
-                            listed.stream(), cache.fetch(() -> ofRenderers(table), late -> {}).stream())
-                    .distinct()
-                    .toList();
+            CacheDirectory directory = cache.directory(table);
+            if (copies && directory.isRemote()) {
+                cover = hasFewGaps(cover)
+                        ? cover
+                        : vouchedAmong(table, source, rows, both(listed, renderers.lately(directory)), isAtHand, true);
+                if (hasFewGaps(cover)) {
+                    return cover;
+                }
+            }
+            List<Chunk> more = both(listed, cache.fetch(() -> renderers.now(directory), late -> {}));
             return vouchedAmong(table, source, rows, more, isAtHand, copies);
         } catch (StoreException leftToThePlainRead) {
             return SourceCover.none(source);
         }
     }
 
-    /** The newest index may be a front's, which has its own files in place of these. */
-    private List<Chunk> ofRenderers(Table table) {
-        CacheDirectory directory = cache.directory(table);
-        return directory.listIndexes().stream()
-                .limit(INDEXES_TRIED)
-                .flatMap(name -> Index.read(directory, name, Index.NONE).stream())
-                .flatMap(index -> index.chunks().stream())
-                .filter(chunk -> directory.isNamedAsSigned(chunk.file()))
-                .toList();
+    private static boolean hasFewGaps(SourceCover cover) {
+        return cover.gaps().stream().mapToLong(LaneRange::length).sum() <= FEW_ROWS;
+    }
+
+    private static List<Chunk> both(List<Chunk> some, List<Chunk> others) {
+        return Stream.concat(some.stream(), others.stream()).distinct().toList();
     }
 
     private SourceCover vouchedAmong(
