@@ -1,5 +1,10 @@
 package io.fedcat.statements;
 
+import static java.util.Objects.requireNonNull;
+import io.fedcat.engines.duckdb.CopyExpiry;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import java.io.File;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -183,6 +188,51 @@ class LongHistoryIT {
     }
 
     @Test
+    void theCopyOfAReplacedFileGoesAndTheOthersStay() {
+        writeHistory(3);
+        List<String> files = dataFiles(CountingFileIO.paths().toList());
+        AtomicInteger looks = new AtomicInteger();
+        CountDownLatch ended = new CountDownLatch(1);
+        CopyExpiry expiry = new CopyExpiry(stores);
+        expiry.note(table());
+        assertAnswer(stores, "count(id)", "", 30);
+        expiry.startOnce(() -> ended.getCount() > 0 ? Duration.ofSeconds(1) : Duration.ofDays(1), names -> {
+            looks.incrementAndGet();
+            return CutSource.newest(client).take(names);
+        });
+        try {
+            await().atMost(Duration.ofMinutes(1)).until(() -> looks.get() > 1);
+            delete(1);
+            delete(2);
+            fold();
+
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> files.stream().filter(LongHistoryIT::hasCopy).count() < 3);
+            int seen = looks.get();
+            await().atMost(Duration.ofMinutes(1)).until(() -> looks.get() > seen + 1);
+            assertThat(files).filteredOn(LongHistoryIT::hasCopy).hasSize(2);
+        } finally {
+            ended.countDown();
+        }
+    }
+
+    @Test
+    void aRecentCoverGivesTheRowsOfALaterCut() {
+        writeHistory(1);
+        ingest(100);
+        new Renderer(context(stores), Duration.ZERO).drain();
+        try (Stores reader = new Stores(SETTINGS)) {
+            assertAnswer(reader, "count(id)", "", 20);
+            ingest(200);
+            delete(101);
+            new Renderer(context(stores), Duration.ZERO).drain();
+            assertAnswer(reader, "count(id)", "", 29);
+            move();
+            assertAnswer(reader, "count(id)", "", 29);
+        }
+    }
+
+    @Test
     void aCountOfAThousandFilesOpensNoneAndAScanReadsAhead() {
         writeHistory(1000);
         delete(5);
@@ -280,6 +330,15 @@ class LongHistoryIT {
                         .query("SELECT " + value + " FROM " + name + condition, CutSource.newest(client))
                         .toList())
                 .containsExactly(List.of(expected));
+    }
+
+    private static boolean hasCopy(String path) {
+        String end = path.substring(path.length() - 48).replace('/', '_');
+        return Stream.of(requireNonNull(new File(System.getProperty("java.io.tmpdir"))
+                        .listFiles((parent, name) -> name.startsWith("fedcat-copies-"))))
+                .flatMap(copies -> Stream.ofNullable(copies.listFiles()).flatMap(Stream::of))
+                .flatMap(ofTable -> Stream.ofNullable(ofTable.list()).flatMap(Stream::of))
+                .anyMatch(name -> name.endsWith(end));
     }
 
     private static List<String> dataFiles(List<String> requests) {

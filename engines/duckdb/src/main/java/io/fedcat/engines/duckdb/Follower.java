@@ -45,9 +45,6 @@ final class Follower {
     /** A hand-off's files take long, and the newest rows must not wait behind them. */
     private static final int MAX_ROUNDS_AT_ONCE = 8;
 
-    /** @param loose the paths of the files that its snapshot lacks */
-    private record Listing(Source source, Set<String> loose) {}
-
     private final Stores stores;
     private final Table first;
     private final Map<Integer, Long> columnsReadAt = new ConcurrentHashMap<>();
@@ -56,7 +53,7 @@ final class Follower {
     private volatile boolean failed;
 
     /** Only its own thread uses these. */
-    private final Map<String, Listing> listings = new HashMap<>();
+    private final Map<String, FollowedFiles> stored = new HashMap<>();
 
     private final Set<String> replaced = new HashSet<>();
     private final Queue<CompletableFuture<?>> fetching = new ConcurrentLinkedQueue<>();
@@ -130,7 +127,7 @@ final class Follower {
     }
 
     private void fetchCached(TableScan scan) {
-        Cover cover = stores.cache(scan.table()).signed().available(scan.table(), any -> true, any -> true);
+        Cover cover = stores.cache(scan.table()).signed().forAPrefetcher(scan.table());
         CachedFiles.forgetReplaced(scan.table(), cover);
         Set<String> before = cached;
         cached = cover.pieces().stream().map(piece -> piece.file().path()).collect(toSet());
@@ -150,47 +147,22 @@ final class Follower {
         }
     }
 
-    /** It reads only the manifests that are new, so a long history costs nothing. */
     private void fetchStored(TableScan scan, Source source) {
-        Listing before = listings.get(source.name());
-        FileBounds bounds = source.files();
-        if (before != null && before.source().files().equals(bounds)) {
-            return;
-        }
-        FileStore store = stores.files(scan.table(), source);
-        Projection none = Projection.of(scan.table(), source, List.of());
-        Map<String, DataFile> came = new HashMap<>();
-        try (Stream<DataFile> loose = store.plan(new FileBounds(null, bounds.manifests()), none, none, any -> true)) {
-            loose.forEach(file -> came.put(file.path(), file));
-        }
-        listings.put(source.name(), new Listing(source, Set.copyOf(came.keySet())));
-        if (before == null || !before.source().location().equals(source.location())) {
-            return;
-        }
-        Set<String> went = new HashSet<>(before.loose());
-        Snapshot from = before.source().files().snapshot();
-        Snapshot to = bounds.snapshot();
-        if (to != null && !to.equals(from)) {
-            FileStore.Difference folded = from == null
-                    ? new FileStore.Difference(
-                            Set.of(),
-                            store.plan(new FileBounds(to, List.of()), none, none, any -> true)
-                                    .limit(MAX_FILES)
-                                    .toList())
-                    : store.difference(from, to, none);
-            folded.added().forEach(file -> came.put(file.path(), file));
-            went.addAll(folded.removed());
-        }
-        List<Split.OfFile> fresh = came.values().stream()
-                .filter(file -> !went.contains(file.path()))
+        stored.computeIfAbsent(source.name(), name -> new FollowedFiles())
+                .advance(stores, scan.table(), source)
+                .filter(change -> !change.came().isEmpty() || !change.went().isEmpty())
+                .ifPresent(change -> fetchStored(scan, source, change));
+    }
+
+    private void fetchStored(TableScan scan, Source source, FollowedFiles.Change change) {
+        List<Split.OfFile> fresh = change.came().stream()
                 .limit(MAX_FILES)
                 .map(file -> new Split.OfFile(source.name(), file))
                 .toList();
-        went.removeAll(came.keySet());
-        replaced.addAll(went);
+        replaced.addAll(change.went());
         LocalCopyCache copies = LocalCopyCache.ofThisProcess();
         copies.forget(scan.table().id(), "", replaced::contains);
-        replaced.retainAll(copies.pathsOf(scan.table().id()));
+        replaced.retainAll(copies.pathsByTable().getOrDefault(scan.table().id(), Set.of()));
         inBackground(atEnd -> new ListedFiles(
                         scan,
                         source,

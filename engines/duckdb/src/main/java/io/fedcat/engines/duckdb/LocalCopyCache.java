@@ -194,12 +194,10 @@ final class LocalCopyCache {
                 && now - copy.listedAt >= KEEP_REPLACED.toNanos());
     }
 
-    /** The files of a table that have a copy. */
-    synchronized Set<String> pathsOf(long table) {
+    /** The files that have a copy, by their tables' ids. The caller may change the sets. */
+    synchronized Map<Long, Set<String>> pathsByTable() {
         return copies.keySet().stream()
-                .filter(key -> key.table() == table)
-                .map(Key::path)
-                .collect(Collectors.toCollection(HashSet::new));
+                .collect(Collectors.groupingBy(Key::table, Collectors.mapping(Key::path, Collectors.toCollection(HashSet::new))));
     }
 
     /** Those that a query is reading stay. */

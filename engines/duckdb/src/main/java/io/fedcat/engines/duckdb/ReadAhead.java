@@ -50,7 +50,7 @@ final class ReadAhead {
     static Supplier<Cover> cover(Stores stores, Table table) {
         stores.deadRows().expect(table);
         CompletableFuture<Cover> cover = Threads.start(() ->
-                stores.cache(table).signed().available(table, any -> true, file -> CachedFiles.hasCopy(table, file)));
+                stores.cache(table).signed().forAQuery(table, file -> CachedFiles.hasCopy(table, file)));
         return () -> Threads.await(cover);
     }
 

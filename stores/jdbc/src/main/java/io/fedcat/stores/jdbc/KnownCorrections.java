@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.data.util.SharedReads;
 import io.fedcat.model.change.LaneRange;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,7 @@ final class KnownCorrections {
      */
     record Chain(NavigableMap<Long, long[]> positions, long keptRevision) {}
 
+    private final SharedReads<List<Long>, Chain> reads = new SharedReads<>();
     private final NavigableMap<Long, long[]> known = new TreeMap<>();
 
     /**
@@ -45,7 +47,8 @@ final class KnownCorrections {
             }
         }
         // No lock is held meanwhile, or each caller would wait for a store that is down in turn.
-        Chain chain = read.apply(from);
+        long first = from;
+        Chain chain = reads.get(List.of(first, later), () -> read.apply(first));
         revisions.putAll(chain.positions().tailMap(from, false));
         learn(from, later, chain);
         return within(range, revisions.headMap(later, true));

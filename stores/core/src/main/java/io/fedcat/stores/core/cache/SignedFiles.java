@@ -1,5 +1,11 @@
 package io.fedcat.stores.core.cache;
 
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.ArrayList;
+import io.fedcat.stores.location.Location;
+import io.fedcat.stores.StoreThreads;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.data.error.StoreException;
@@ -46,11 +52,12 @@ public final class SignedFiles {
     /** Well within the usual retention, after which a row store cannot say what has changed since. */
     private static final Duration REGISTER_EVERY = Duration.ofMinutes(1);
 
-    /** So many rows are quicker to read from their own store than other files are to find on an object store. */
-    private static final long FEW_ROWS = 4_096;
+    private static final Executor SOURCES = new SharedThreads("cache-source", 32);
+    private static final StoreThreads LANES = new StoreThreads("cache-lane", 32);
 
     private final TableCache cache;
     private final Stores stores;
+    private final LastCovers lastCovers = new LastCovers();
     private final RenderersChunks renderers = new RenderersChunks(TableCache.UPKEEP);
 
     /** It is empty for a file that no worker has signed. What was signed stays true, even if the file is replaced. */
@@ -75,24 +82,92 @@ public final class SignedFiles {
 
     /** Covers some of a cut's sources. Whatever no voucher bears out is a gap. */
     public Cover available(Table table, Predicate<Source> wanted) {
-        return available(table, wanted, any -> true, false);
+        return available(table, wanted, any -> true);
     }
 
-    /** For a reader that has copies of some files, and would have to wait for the others. */
+    /** For a reader that prefers the files of which it has copies. */
     public Cover available(Table table, Predicate<Source> wanted, Predicate<CachedFile> isAtHand) {
-        return available(table, wanted, isAtHand, true);
+        List<Source> sources = laneSources(table, wanted);
+        List<Chunk> listed = mayBeCached(table, sources) ? cache.findIfItAnswers(table) : List.of();
+        return SourceCover.join(sources.stream()
+                .map(source -> cover(table, source, listed, isAtHand, false))
+                .toList());
     }
 
-    private Cover available(Table table, Predicate<Source> wanted, Predicate<CachedFile> isAtHand, boolean copies) {
-        List<Source> sources = table.sources().stream()
+    /** For a query that has copies of some files, and would have to wait for the others. It may leave out the newest few rows. */
+    public Cover forAQuery(Table table, Predicate<CachedFile> isAtHand) {
+        return forCopies(table, isAtHand, true);
+    }
+
+    /** For whoever copies the newest files before queries need them. */
+    public Cover forAPrefetcher(Table table) {
+        return forCopies(table, any -> true, false);
+    }
+
+    private Cover forCopies(Table table, Predicate<CachedFile> isAtHand, boolean isInAHurry) {
+        List<Source> sources = laneSources(table, any -> true);
+        if (!mayBeCached(table, sources)) {
+            return SourceCover.join(sources.stream().map(SourceCover::none).toList());
+        }
+        CompletableFuture<List<Chunk>> found = new CompletableFuture<>();
+        AtomicBoolean isBegun = new AtomicBoolean();
+        Supplier<List<Chunk>> listed = () -> Futures.await(
+                isBegun.getAndSet(true)
+                        ? found
+                        : found.completeAsync(() -> cache.findIfItAnswers(table, true), Runnable::run));
+        boolean takesLast = isInAHurry && isRemote(table);
+        List<CompletableFuture<SourceCover>> covers = new ArrayList<>();
+        for (Source source : sources) {
+            covers.add(CompletableFuture.supplyAsync(
+                    () -> {
+                        askForCorrections(table, source);
+                        return lastCovers
+                                .nearly(source)
+                                .filter(any -> takesLast)
+                                .map(chunks -> cover(table, source, chunks, isAtHand, true))
+                                .filter(SignedFiles::hasFewGaps)
+                                .orElseGet(() -> {
+                                    SourceCover cover = cover(table, source, listed.get(), isAtHand, true);
+                                    lastCovers.note(table.changedAt(), cover);
+                                    return cover;
+                                });
+                    },
+                    covers.size() < sources.size() - 1 ? SOURCES : Runnable::run));
+        }
+        return SourceCover.join(covers.stream().map(Futures::await).toList());
+    }
+
+    /** Each file would otherwise ask about its lanes in turn. The store remembers the answers. */
+    private void askForCorrections(Table table, Source source) {
+        LaneBounds now = source.lanes();
+        LaneBounds then = lastCovers.shownThen(source).orElse(now);
+        if (source.kind() != SourceKind.ROWS || then.count() != now.count()) {
+            return;
+        }
+        List<LaneRange> written = IntStream.range(0, now.count())
+                .filter(lane -> then.revisionOf(lane) < now.revisionOf(lane)
+                        && then.end().get(lane) > now.start().get(lane))
+                .mapToObj(lane -> LaneRange.shownBy(source, lane))
+                .toList();
+        try {
+            LANES.forEach(written, lane -> stores.rows(table, source).differences(lane, then.revisionOf(lane.lane())));
+        } catch (StoreException leftToTheVouchers) {
+            // They ask again, as far as they must.
+        }
+    }
+
+    private boolean isRemote(Table table) {
+        return !new Location(TableCache.requireHome(table).location()).isLocal();
+    }
+
+    private static List<Source> laneSources(Table table, Predicate<Source> wanted) {
+        return table.sources().stream()
                 .filter(source -> source.kind() != SourceKind.FILES && wanted.test(source))
                 .toList();
-        List<Chunk> listed = !sources.isEmpty() && TableCache.homeOf(table).isPresent() && TableCache.hasLaneRows(table)
-                ? cache.findIfItAnswers(table, copies)
-                : List.of();
-        return SourceCover.join(sources.stream()
-                .map(source -> cover(table, source, listed, isAtHand, copies))
-                .toList());
+    }
+
+    private static boolean mayBeCached(Table table, List<Source> sources) {
+        return !sources.isEmpty() && TableCache.homeOf(table).isPresent() && TableCache.hasLaneRows(table);
     }
 
     /**
@@ -169,11 +244,12 @@ public final class SignedFiles {
         try {
             VouchedRows rows = new VouchedRows(stores, table, source);
             SourceCover cover = vouchedAmong(table, source, rows, listed, isAtHand, copies);
-            if (cover.gaps().isEmpty() || listed.stream().allMatch(this::mayBeSigned)) {
+            CacheDirectory directory = cache.directory(table);
+            if (cover.gaps().isEmpty()
+                    || listed.stream().allMatch(chunk -> mayBeSigned(chunk) && (!copies || directory.isNamedAsSigned(chunk.file())))) {
                 return cover;
             }
-            CacheDirectory directory = cache.directory(table);
-            if (copies && directory.isRemote()) {
+            if (copies && isRemote(table)) {
                 cover = hasFewGaps(cover)
                         ? cover
                         : vouchedAmong(table, source, rows, both(listed, renderers.lately(directory)), isAtHand, true);
@@ -189,7 +265,7 @@ public final class SignedFiles {
     }
 
     private static boolean hasFewGaps(SourceCover cover) {
-        return cover.gaps().stream().mapToLong(LaneRange::length).sum() <= FEW_ROWS;
+        return LastCovers.lackingIn(cover) <= LastCovers.FEW_ROWS;
     }
 
     private static List<Chunk> both(List<Chunk> some, List<Chunk> others) {
@@ -203,7 +279,11 @@ public final class SignedFiles {
             List<Chunk> listed,
             Predicate<CachedFile> isAtHand,
             boolean copies) {
-        List<Chunk> hopeful = listed.stream().filter(this::mayBeSigned).toList();
+        // A query would wait for each of a front's new files, only to find that nobody has signed it.
+        boolean goesByNames = copies && isRemote(table);
+        List<Chunk> hopeful = listed.stream()
+                .filter(chunk -> mayBeSigned(chunk) && (!goesByNames || cache.directory(table).isNamedAsSigned(chunk.file())))
+                .toList();
         SourceCover best = FilesAtHand.prefer(
                 cache.choose(table, source, hopeful),
                 hopeful,
