@@ -1,14 +1,6 @@
 package io.fedcat.statements;
 
 import static java.util.Objects.requireNonNull;
-import io.fedcat.engines.duckdb.CopyExpiry;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.Stream;
-import java.io.File;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.atomic.AtomicInteger;
-import static io.fedcat.statements.CountingFileIO.requestsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -19,6 +11,7 @@ import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.Origin;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.Row;
+import io.fedcat.engines.duckdb.CopyExpiry;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.splits.CutSource;
@@ -46,15 +39,21 @@ import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.render.Renderer;
 import io.fedcat.workers.turn.TableClient;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,10 +102,13 @@ class LongHistoryIT {
                         "ana",
                         new CreateTable(
                                 name,
-                                List.of(new ColumnSpec("id", ColumnType.parse("long"), false), new ColumnSpec("negated", ColumnType.parse("long"), false)),
                                 List.of(
-                                        SourceSpec.log("log", dir.resolve(name.name()).toString(), 1),
-                                        SourceSpec.files("files", BUCKET + "/files")))))
+                                        new ColumnSpec("id", ColumnType.parse("long"), false),
+                                        new ColumnSpec("negated", ColumnType.parse("long"), false)),
+                                List.of(
+                                        SourceSpec.log(
+                                                "log", dir.resolve(name.name()).toString(), 1),
+                                        SourceSpec.files("files", BUCKET + "/" + name)))))
                 .join()
                 .orThrow();
     }
@@ -254,7 +256,8 @@ class LongHistoryIT {
         writeHistory(3);
         assertAnswer(stores, "count(*)", " WHERE id > 20", 9);
 
-        assertThat(requestsOf(() -> assertAnswer(stores, "count(*)", " WHERE negated > 0", 0))).isEmpty();
+        assertThat(requestsOf(() -> assertAnswer(stores, "count(*)", " WHERE negated > 0", 0)))
+                .isEmpty();
         assertAnswer(stores, "count(*)", " WHERE negated < -20", 9);
     }
 
@@ -297,7 +300,8 @@ class LongHistoryIT {
                                                 rows.add(Row.of(
                                                         staged.originOf(row * count + file),
                                                         row,
-                                                        (long) file * ROWS + row, -((long) file * ROWS + row)));
+                                                        (long) file * ROWS + row,
+                                                        -((long) file * ROWS + row)));
                                             }
                                             turn.noteProgress();
                                             return files.write(new ArrayDeque<>(List.of(rows.build()))::poll);
@@ -330,6 +334,13 @@ class LongHistoryIT {
                         .query("SELECT " + value + " FROM " + name + condition, CutSource.newest(client))
                         .toList())
                 .containsExactly(List.of(expected));
+    }
+
+    /** Threads of an earlier test may still ask about its table. */
+    private List<String> requestsOf(Runnable work) {
+        return CountingFileIO.requestsOf(work).stream()
+                .filter(path -> path.startsWith(BUCKET + "/" + name + "/"))
+                .toList();
     }
 
     private static boolean hasCopy(String path) {

@@ -2,18 +2,13 @@ package io.fedcat.engines.duckdb;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.fedcat.data.file.DataFile;
-import io.fedcat.data.row.Projection;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.core.cache.Cover;
 import java.time.Duration;
@@ -28,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one table for a {@link Prefetcher}, from its second query until a minute after its last. It fetches only files that are new. */

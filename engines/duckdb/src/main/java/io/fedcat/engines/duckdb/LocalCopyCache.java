@@ -197,7 +197,8 @@ final class LocalCopyCache {
     /** The files that have a copy, by their tables' ids. The caller may change the sets. */
     synchronized Map<Long, Set<String>> pathsByTable() {
         return copies.keySet().stream()
-                .collect(Collectors.groupingBy(Key::table, Collectors.mapping(Key::path, Collectors.toCollection(HashSet::new))));
+                .collect(Collectors.groupingBy(
+                        Key::table, Collectors.mapping(Key::path, Collectors.toCollection(HashSet::new))));
     }
 
     /** Those that a query is reading stay. */

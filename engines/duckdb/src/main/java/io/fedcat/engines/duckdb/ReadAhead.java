@@ -49,8 +49,8 @@ final class ReadAhead {
     /** Starts to find what a table's cache has, for which a row store must be asked about corrections. */
     static Supplier<Cover> cover(Stores stores, Table table) {
         stores.deadRows().expect(table);
-        CompletableFuture<Cover> cover = Threads.start(() ->
-                stores.cache(table).signed().forAQuery(table, file -> CachedFiles.hasCopy(table, file)));
+        CompletableFuture<Cover> cover = Threads.start(
+                () -> stores.cache(table).signed().forAQuery(table, file -> CachedFiles.hasCopy(table, file)));
         return () -> Threads.await(cover);
     }
 

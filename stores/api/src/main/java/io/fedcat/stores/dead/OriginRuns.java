@@ -1,9 +1,9 @@
 package io.fedcat.stores.dead;
 
-import io.fedcat.data.row.Origin;
 import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
+import io.fedcat.data.row.Origin;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

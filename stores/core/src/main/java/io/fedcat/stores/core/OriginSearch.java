@@ -13,7 +13,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +132,8 @@ final class OriginSearch {
                 if (places.isEmpty()) {
                     break;
                 }
-                List<Optional<OriginRuns>> read = read(places.stream().map(guesses::at).toList());
+                List<Optional<OriginRuns>> read =
+                        read(places.stream().map(guesses::at).toList());
                 for (int i = 0; i < places.size(); i++) {
                     int place = places.get(i);
                     read.get(i).ifPresent(runs -> guesses.learn(place, runs));

@@ -37,7 +37,8 @@ class OriginSearchTest implements OriginSearch.Origins {
             .toList();
 
     /** Which file has each position of the slow lane. */
-    private final List<Integer> slow = new ArrayList<>(IntStream.range(0, FILES).boxed().toList());
+    private final List<Integer> slow =
+            new ArrayList<>(IntStream.range(0, FILES).boxed().toList());
 
     private String lost = "";
 
@@ -45,7 +46,8 @@ class OriginSearchTest implements OriginSearch.Origins {
     void scatteredOriginsAreFoundInAFewFilesEach() {
         Random random = new Random(1);
         DeadSet.Builder wanted = new DeadSet.Builder();
-        IntStream.range(0, 100).forEach(i -> wanted.add(new Origin("log", i % 2, random.nextInt(FILES * (i % 2 == 0 ? 1 : 100)))));
+        IntStream.range(0, 100)
+                .forEach(i -> wanted.add(new Origin("log", i % 2, random.nextInt(FILES * (i % 2 == 0 ? 1 : 100)))));
         OriginSearch search = new OriginSearch(wanted.build());
 
         List<InFile> found = search.in(files.iterator(), this, () -> true);
@@ -84,7 +86,8 @@ class OriginSearchTest implements OriginSearch.Origins {
         DeadSet.Builder inside = new DeadSet.Builder();
         inside.add(new Origin("log", 1, 100L * FILES - 50));
 
-        assertThat(new OriginSearch(beside.build()).in(files.iterator(), this, () -> true)).hasSize(1);
+        assertThat(new OriginSearch(beside.build()).in(files.iterator(), this, () -> true))
+                .hasSize(1);
         assertThatThrownBy(() -> new OriginSearch(inside.build()).in(files.iterator(), this, () -> true))
                 .isInstanceOf(MissingDataException.class);
     }

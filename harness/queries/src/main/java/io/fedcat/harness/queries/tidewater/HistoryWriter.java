@@ -1,15 +1,12 @@
 package io.fedcat.harness.queries.tidewater;
 
-import io.fedcat.engines.splits.Split;
-import io.fedcat.engines.splits.TableScan;
-import io.fedcat.workers.edit.KilledRows;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.Row;
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.queries.rig.Mix;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.claim.ClaimKind;
@@ -24,6 +21,7 @@ import io.fedcat.stores.parquet.Draft;
 import io.fedcat.stores.parquet.FileField;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.KilledRows;
 import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
@@ -33,8 +31,10 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -119,10 +119,14 @@ final class HistoryWriter {
             Set<String> read = IntStream.range(0, history.dead())
                     .mapToObj(death -> data + HexFormat.of().toHexDigits(Mix.of(history.fileOfDeath(death))))
                     .collect(Collectors.toSet());
-            KilledRows.note(context.stores(), killing, source -> TableScan.of(cut.table())
-                    .splits(context.stores(), source)
-                    .filter(split -> source.name().equals(FILES)
-                            && read.contains(((Split.OfFile) split).file().path().substring(0, data.length() + 16))));
+            KilledRows.note(
+                    context.stores(),
+                    killing,
+                    source -> TableScan.of(cut.table())
+                            .splits(context.stores(), source)
+                            .filter(split -> source.name().equals(FILES)
+                                    && read.contains(
+                                            ((Split.OfFile) split).file().path().substring(0, data.length() + 16))));
             return killing;
         });
     }

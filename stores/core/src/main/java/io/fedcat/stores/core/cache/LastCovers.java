@@ -32,8 +32,8 @@ final class LastCovers {
 
     /** @param version of the cut */
     void note(long version, SourceCover cover) {
-        Last now = new Last(
-                version, cover.source().lanes(), cover.chunks().toList(), lackingIn(cover), System.nanoTime());
+        Last now =
+                new Last(version, cover.source().lanes(), cover.chunks().toList(), lackingIn(cover), System.nanoTime());
         bySource.merge(cover.source().name(), now, (before, same) -> before.version > version ? before : now);
     }
 
@@ -53,7 +53,9 @@ final class LastCovers {
 
     private static long added(LaneBounds then, LaneBounds now) {
         return IntStream.range(0, now.count())
-                .mapToLong(lane -> Math.min(FEW_ROWS + 1, Math.max(0, now.end().get(lane) - then.end().get(lane))))
+                .mapToLong(lane -> Math.min(
+                        FEW_ROWS + 1,
+                        Math.max(0, now.end().get(lane) - then.end().get(lane))))
                 .sum();
     }
 }

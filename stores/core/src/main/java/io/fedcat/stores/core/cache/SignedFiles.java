@@ -1,11 +1,5 @@
 package io.fedcat.stores.core.cache;
 
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.ArrayList;
-import io.fedcat.stores.location.Location;
-import io.fedcat.stores.StoreThreads;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.data.error.StoreException;
@@ -19,11 +13,14 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cached.CacheDirectory;
 import io.fedcat.stores.cached.CachedFile;
 import io.fedcat.stores.cached.Chunk;
+import io.fedcat.stores.location.Location;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,9 +28,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -246,7 +246,9 @@ public final class SignedFiles {
             SourceCover cover = vouchedAmong(table, source, rows, listed, isAtHand, copies);
             CacheDirectory directory = cache.directory(table);
             if (cover.gaps().isEmpty()
-                    || listed.stream().allMatch(chunk -> mayBeSigned(chunk) && (!copies || directory.isNamedAsSigned(chunk.file())))) {
+                    || listed.stream()
+                            .allMatch(chunk ->
+                                    mayBeSigned(chunk) && (!copies || directory.isNamedAsSigned(chunk.file())))) {
                 return cover;
             }
             if (copies && isRemote(table)) {
@@ -282,7 +284,8 @@ public final class SignedFiles {
         // A query would wait for each of a front's new files, only to find that nobody has signed it.
         boolean goesByNames = copies && isRemote(table);
         List<Chunk> hopeful = listed.stream()
-                .filter(chunk -> mayBeSigned(chunk) && (!goesByNames || cache.directory(table).isNamedAsSigned(chunk.file())))
+                .filter(chunk -> mayBeSigned(chunk)
+                        && (!goesByNames || cache.directory(table).isNamedAsSigned(chunk.file())))
                 .toList();
         SourceCover best = FilesAtHand.prefer(
                 cache.choose(table, source, hopeful),
