@@ -198,6 +198,26 @@ class IcebergRestIT {
     }
 
     @Test
+    void aPlanNeedsACredentialAndItsRefusalLeavesTheConnectionUsable() throws IOException, InterruptedException {
+        create("planned.calls", "");
+        ingest("planned.calls", 1);
+        String scan = "{\"snapshot-id\":%s}".formatted(cut("planned.calls").changedAt());
+        HttpClient http = HttpClient.newBuilder()
+                .sslContext(new TrustTheCluster().sslContext())
+                .build();
+
+        for (String secret : List.of("", "wrong", operatorSecret())) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(front.url() + "/v1/namespaces/planned/tables/calls/plan"))
+                    .header("Authorization", "Bearer " + secret)
+                    .POST(HttpRequest.BodyPublishers.ofString(scan))
+                    .build();
+            assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+                    .isEqualTo(secret.equals(operatorSecret()) ? 200 : 401);
+        }
+    }
+
+    @Test
     void anOlderEngineGetsPositionDeletesInFormat2() throws IOException, InterruptedException {
         create("older.calls", "");
         ingest("older.calls", 1, 2, 3);

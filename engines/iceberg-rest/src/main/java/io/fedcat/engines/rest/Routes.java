@@ -1,5 +1,6 @@
 package io.fedcat.engines.rest;
 
+import io.vertx.core.Context;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -94,7 +95,8 @@ final class Routes implements Handler<HttpServerRequest> {
         Future.fromCompletionStage(
                         reply.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(Reply::of),
                         Vertx.currentContext())
-                .compose(ready -> send(ready, request.response()))
+                // A body that nobody has read is passed over, or the connection's next request would wait behind it.
+                .compose(ready -> send(ready, (request.isEnded() ? request : request.resume()).response()))
                 .onComplete(sent -> account.close());
     }
 
@@ -178,24 +180,34 @@ final class Routes implements Handler<HttpServerRequest> {
             throw ErrorCode.TOO_LARGE.exception(
                     "expected a scan with a Content-Length of at most %s; found %.20s", LONGEST_BODY, length);
         }
-        account.raiseTo(Footprint.ofScan(Integer.parseInt(length)));
-        CompletableFuture<Buffer> body = request.body().toCompletionStage().toCompletableFuture();
-        return callers.as(
-                request.getHeader(HttpHeaders.AUTHORIZATION),
-                caller -> caller.cut(reference)
-                        .thenCombine(body, (cut, json) -> {
-                            ScanRequest scan = ScanRequest.parse(json.toString(UTF_8));
-                            return snapshots.plan(
-                                    scan,
-                                    cut.table(),
-                                    oldestHeld(caller, reference, cut),
-                                    () -> caller.cut(new TableReference(reference.name(), scan.version()))
-                                            .thenApply(PinnedCut::table),
-                                    reference.version() != null,
-                                    dialect);
-                        })
-                        .thenCompose(Function.identity())
-                        .thenApply(plan -> new Reply(200, plan)));
+        // No byte of the body is kept for a caller who may not read the table.
+        request.pause();
+        Context loop = Vertx.currentContext();
+        return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> Future.fromCompletionStage(
+                        caller.cut(reference), loop)
+                .compose(cut -> {
+                    account.raiseTo(Footprint.ofScan(Integer.parseInt(length)));
+                    Future<Buffer> body = request.body();
+                    request.resume();
+                    return body.map(json -> plan(ScanRequest.parse(json.toString(UTF_8)), caller, reference, cut, dialect));
+                })
+                .toCompletionStage()
+                .toCompletableFuture()
+                .thenCompose(Function.identity()));
+    }
+
+    private CompletableFuture<Reply> plan(
+            ScanRequest scan, Caller caller, TableReference reference, PinnedCut cut, Dialect dialect) {
+        return snapshots
+                .plan(
+                        scan,
+                        cut.table(),
+                        oldestHeld(caller, reference, cut),
+                        () -> caller.cut(new TableReference(reference.name(), scan.version()))
+                                .thenApply(PinnedCut::table),
+                        reference.version() != null,
+                        dialect)
+                .thenApply(plan -> new Reply(200, plan));
     }
 
     private LongSupplier oldestHeld(Caller caller, TableReference reference, PinnedCut cut) {
