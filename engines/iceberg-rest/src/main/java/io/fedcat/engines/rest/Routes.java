@@ -1,6 +1,5 @@
 package io.fedcat.engines.rest;
 
-import io.vertx.core.Context;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +12,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Table;
 import io.netty.util.NetUtil;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
@@ -183,17 +183,19 @@ final class Routes implements Handler<HttpServerRequest> {
         // No byte of the body is kept for a caller who may not read the table.
         request.pause();
         Context loop = Vertx.currentContext();
-        return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> Future.fromCompletionStage(
-                        caller.cut(reference), loop)
-                .compose(cut -> {
-                    account.raiseTo(Footprint.ofScan(Integer.parseInt(length)));
-                    Future<Buffer> body = request.body();
-                    request.resume();
-                    return body.map(json -> plan(ScanRequest.parse(json.toString(UTF_8)), caller, reference, cut, dialect));
-                })
-                .toCompletionStage()
-                .toCompletableFuture()
-                .thenCompose(Function.identity()));
+        return callers.as(
+                request.getHeader(HttpHeaders.AUTHORIZATION),
+                caller -> Future.fromCompletionStage(caller.cut(reference), loop)
+                        .compose(cut -> {
+                            account.raiseTo(Footprint.ofScan(Integer.parseInt(length)));
+                            Future<Buffer> body = request.body();
+                            request.resume();
+                            return body.map(json ->
+                                    plan(ScanRequest.parse(json.toString(UTF_8)), caller, reference, cut, dialect));
+                        })
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .thenCompose(Function.identity()));
     }
 
     private CompletableFuture<Reply> plan(
