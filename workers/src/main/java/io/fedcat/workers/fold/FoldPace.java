@@ -24,6 +24,12 @@ public final class FoldPace {
     private static final long ENOUGH_ROWS = 1_000_000;
 
     private static final Duration LONGEST_WAIT = Duration.ofDays(1);
+    private static final int FEW_TABLES = 100;
+
+    /** What each table adds to the time over which a new pool spreads its first rounds. */
+    private static final Duration TURN = Duration.ofMillis(500);
+
+    private static final Duration TURN_WITH_DEAD_ROWS = Duration.ofMillis(10);
     private static final Duration IDLE = Duration.ofDays(365);
 
     /** What a round depends on, besides the manifests. */
@@ -45,17 +51,23 @@ public final class FoldPace {
         this.source = source;
     }
 
-    /** A new pool cannot tell what the last one left to compact, and looks at its leisure. Dead rows do not wait. */
-    public synchronized Optional<Sleep> firstSleep(Table table) {
+    /**
+     * A new pool cannot tell what the last one left to compact, and looks at its leisure. Dead rows wait only for their turn.
+     *
+     * @param tables how many the pools share
+     */
+    public synchronized Optional<Sleep> firstSleep(Table table, int tables) {
         done = null;
         dueAtNanos = null;
-        if (!table.edits().dead().isEmpty() || hasEnough(table.source(source).files())) {
+        boolean hasDead = !table.edits().dead().isEmpty();
+        if ((hasDead && tables <= FEW_TABLES) || hasEnough(table.source(source).files())) {
             return Optional.empty();
         }
         done = Seen.of(table, source);
-        if (table.source(source).files().snapshot() != null) {
-            dueAtNanos =
-                    System.nanoTime() + Sleep.about(patience(table)).atMost().toNanos();
+        if (hasDead || table.source(source).files().snapshot() != null) {
+            Duration spread = (hasDead ? TURN_WITH_DEAD_ROWS : TURN).multipliedBy(tables);
+            Duration wait = hasDead || spread.compareTo(patience(table)) > 0 ? spread : patience(table);
+            dueAtNanos = System.nanoTime() + Sleep.about(wait).atMost().toNanos();
         }
         return sleep(table);
     }

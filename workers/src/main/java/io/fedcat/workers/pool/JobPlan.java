@@ -70,7 +70,7 @@ record JobPlan(
                         JobKind.FOLD,
                         List.of(source.location()),
                         context -> Folder.paced(context, name, pace),
-                        pace::firstSleep));
+                        cut -> pace.firstSleep(cut, tables)));
             }
             if (LakeFollower.isNeededFor(source)) {
                 plans.add(new JobPlan(
