@@ -49,7 +49,9 @@ class FoldPaceTest {
         assertThat(pace.firstSleep(table(0, 1, ONE_DEAD), 10)).isEmpty();
         assertThat(pace.firstSleep(table(0, 1, ONE_DEAD), 100_000).orElseThrow().atMost())
                 .isBetween(Duration.ofMinutes(5), Duration.ofMinutes(17));
-        assertThat(pace.firstSleep(table(0, 1, Edits.NONE), 1_000_000).orElseThrow().atMost())
+        assertThat(pace.firstSleep(table(0, 1, Edits.NONE), 1_000_000)
+                        .orElseThrow()
+                        .atMost())
                 .isGreaterThan(Duration.ofDays(2));
     }
 
