@@ -37,8 +37,12 @@ public interface LogWatch extends AutoCloseable {
     /** Notes the bounds that the table has at a version, unless it knows later ones. Without that, wakes go on. */
     void published(LaneBounds bounds, long version);
 
-    /** Hands over what it has found since the publisher's last round. It finds nothing more until {@link #endRound}, or for a second. */
-    default Finding beginRound() {
+    /**
+     * Hands over what it has found since the publisher's last round. It finds nothing more until {@link #endRound}, or for a second.
+     *
+     * @param wantsRecords whether it should fetch new records from now on. A busy publisher fetches for itself.
+     */
+    default Finding beginRound(boolean wantsRecords) {
         return Finding.UNKNOWN;
     }
 

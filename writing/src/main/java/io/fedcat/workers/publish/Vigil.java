@@ -49,8 +49,8 @@ final class Vigil {
      */
     boolean beginRound(boolean polls) {
         watch = context.stores().watches().of(context.table(), source).orElse(null);
-        Finding found = watch == null || polls ? Finding.UNKNOWN : watch.beginRound();
-        finding = isSettled ? found : Finding.UNKNOWN;
+        Finding found = watch == null ? Finding.UNKNOWN : watch.beginRound(!polls);
+        finding = isSettled && !polls ? found : Finding.UNKNOWN;
         return finding != Finding.NOTHING;
     }
 

@@ -44,10 +44,10 @@ final class Look implements LogWatch.Finding {
     final Whereabouts topic;
     final LaneBounds published;
     final Depth depth;
+    final boolean fetchesNews;
 
     TopicPolicy.@Nullable Watched settings;
 
-    private final boolean fetchesNews;
     private final Lane[] lanes;
     private final AtomicInteger unanswered;
     private volatile boolean failed;

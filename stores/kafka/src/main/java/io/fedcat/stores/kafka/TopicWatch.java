@@ -19,8 +19,11 @@ final class TopicWatch implements LogWatch {
 
     private static final long TROUBLE_EVERY = Duration.ofSeconds(5).toNanos();
 
-    /** A finding that nobody has taken by then is old, and its records only fill the heap. */
-    private static final long FINDING_KEPT_FOR = Duration.ofSeconds(1).toNanos();
+    /** A finding that its publisher has not got to by then is replaced. A pool that is behind must not have to check each log for itself. */
+    private static final long FINDING_RENEWED_AFTER = Duration.ofMillis(500).toNanos();
+
+    /** One that is not replaced by then only fills the heap. */
+    private static final long FINDING_KEPT_FOR = Duration.ofSeconds(2).toNanos();
 
     /** A look waits so long for a round of the publisher, which is about to change what it compares with. */
     private static final long ROUND_AWAITED_FOR = Duration.ofSeconds(1).toNanos();
@@ -57,9 +60,7 @@ final class TopicWatch implements LogWatch {
     private boolean hidesRecords;
     private Finding finding = Finding.NOTHING;
 
-    /** Whether the publisher has asked since the last finding. A busy one polls for itself. */
-    private boolean isHeeded;
-
+    private boolean wantsRecords;
     private boolean isPublishing;
     private boolean isAsking;
     private boolean isTroubled;
@@ -104,11 +105,11 @@ final class TopicWatch implements LogWatch {
     }
 
     @Override
-    public synchronized Finding beginRound() {
+    public synchronized Finding beginRound(boolean wantsRecords) {
         takenAt = System.nanoTime();
         Finding found = isClosed || isTroubled || takenAt - seenAt >= TRUSTED_FOR ? Finding.UNKNOWN : finding;
         finding = Finding.NOTHING;
-        isHeeded = true;
+        this.wantsRecords = wantsRecords;
         isPublishing = true;
         return found;
     }
@@ -152,7 +153,7 @@ final class TopicWatch implements LogWatch {
         if (depth != Look.Depth.ENDS || (tick.number() >= dueTick && !waitsForRound)) {
             plan(tick, heat, depth);
             isAsking = true;
-            tick.look(new Look(this, known, published, depth, isHeeded && !isPublishing));
+            tick.look(new Look(this, known, published, depth, wantsRecords && !isPublishing && hasRoomForFinding(now)));
         }
         return heat;
     }
@@ -249,16 +250,20 @@ final class TopicWatch implements LogWatch {
     /** A look that a round has overtaken is dropped, and made again in the next tick. */
     private @Nullable News offer(Look look, long now) {
         grewAt = now;
-        if (!look.published.end().equals(published.end()) || (isPublishing && now - takenAt < ROUND_AWAITED_FOR)) {
+        boolean lacksRecords = wantsRecords && !look.fetchesNews && finding == Finding.NOTHING && !isPublishing;
+        if (!look.published.end().equals(published.end()) || lacksRecords || (isPublishing && now - takenAt < ROUND_AWAITED_FOR)) {
             dueTick = 0;
             return null;
         }
-        if (finding == Finding.NOTHING) {
+        if (finding == Finding.NOTHING || (look.fetchesNews && hasRoomForFinding(now))) {
             finding = look;
             foundAt = now;
-            isHeeded = false;
         }
         return News.GROWN;
+    }
+
+    private boolean hasRoomForFinding(long now) {
+        return finding == Finding.NOTHING || (finding instanceof Look && now - foundAt > FINDING_RENEWED_AFTER);
     }
 
     private boolean hasUnconfirmedLeader(Look look) {

@@ -43,7 +43,7 @@ final class Watcher {
     /** The admin client waits a minute for a cluster that is down. */
     private static final Duration SILENT_AFTER = Duration.ofSeconds(10);
 
-    /** Records wait for their publishers for a second at most, so this bounds them to about an eighth of the heap. */
+    /** Records wait for their publishers for two seconds at most, so this bounds them to under a fifth of the heap. */
     private static final long BYTES_IN_A_SECOND = Runtime.getRuntime().maxMemory() / 16;
 
     /** What a watch needs to know in a tick, and may ask for. */

@@ -251,7 +251,7 @@ class WatcherLongIT {
         }
 
         Finding heed() {
-            Finding found = watch.beginRound();
+            Finding found = watch.beginRound(true);
             watch.endRound();
             return found;
         }

@@ -193,8 +193,8 @@ public final class LogWatches implements AutoCloseable {
         }
 
         @Override
-        public synchronized Finding beginRound() {
-            return watch == null ? Finding.UNKNOWN : watch.beginRound();
+        public synchronized Finding beginRound(boolean wantsRecords) {
+            return watch == null ? Finding.UNKNOWN : watch.beginRound(wantsRecords);
         }
 
         @Override
