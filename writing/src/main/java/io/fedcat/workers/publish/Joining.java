@@ -60,8 +60,13 @@ public final class Joining {
         }
         Tenancy tenancy = Tenancy.of(table, log);
         long schemaId = table.schema().id();
-        stores.watches()
-                .accompany(table.name(), log.name(), () -> stores.keepJoined(tenancy, schemaId, needsPublisher));
+        String source = log.name();
+        // A publisher that is at work has joined already, perhaps on a board that has been lost since.
+        Runnable rejoin = () -> {
+            stores.watches().doubtHold(tenancy.table(), source);
+            needsPublisher.run();
+        };
+        stores.watches().accompany(table.name(), source, () -> stores.keepJoined(tenancy, schemaId, rejoin));
     }
 
     private static void noteAttachment(WorkerContext context, Table table, Source log) {

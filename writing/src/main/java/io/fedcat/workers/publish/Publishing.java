@@ -121,7 +121,7 @@ final class Publishing implements AutoCloseable {
             return Progress.of(Result.LANES_ADDED);
         }
         // Once is enough: a claim covers no lane, and no source, that came after it.
-        boolean isNew = !joined && !means.vigil.hasChecked(table);
+        boolean isNew = (!joined && !means.vigil.hasChecked(table)) || means.vigil.isHoldDoubted();
         if (isNew) {
             Joining.join(context, table, log);
         }

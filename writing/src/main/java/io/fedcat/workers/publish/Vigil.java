@@ -34,6 +34,7 @@ final class Vigil {
     /** The table and definition for which the log has been joined and checked. */
     private List<?> checkedFor = List.of();
 
+    private boolean isHoldDoubted;
     private boolean isSettled;
     private boolean isKeyed;
     private long publishedAtNanos = System.nanoTime();
@@ -50,7 +51,8 @@ final class Vigil {
     boolean beginRound(boolean polls) {
         watch = context.stores().watches().of(context.table(), source).orElse(null);
         Finding found = watch == null ? Finding.UNKNOWN : watch.beginRound(!polls);
-        finding = isSettled && !polls ? found : Finding.UNKNOWN;
+        isHoldDoubted = context.stores().watches().takeDoubt(context.table(), source);
+        finding = isSettled && !polls && !isHoldDoubted ? found : Finding.UNKNOWN;
         return finding != Finding.NOTHING;
     }
 
@@ -86,6 +88,11 @@ final class Vigil {
         return maySleep() && records > 0
                 ? 1 + (records - 1) / Math.max(1, Math.min(MOST_ROUNDS_APART, roundsApart))
                 : records;
+    }
+
+    /** Whether this round must join the log, even if an earlier one has. */
+    boolean isHoldDoubted() {
+        return isHoldDoubted;
     }
 
     boolean hasChecked(Table table) {

@@ -251,7 +251,9 @@ final class TopicWatch implements LogWatch {
     private @Nullable News offer(Look look, long now) {
         grewAt = now;
         boolean lacksRecords = wantsRecords && !look.fetchesNews && finding == Finding.NOTHING && !isPublishing;
-        if (!look.published.end().equals(published.end()) || lacksRecords || (isPublishing && now - takenAt < ROUND_AWAITED_FOR)) {
+        if (!look.published.end().equals(published.end())
+                || lacksRecords
+                || (isPublishing && now - takenAt < ROUND_AWAITED_FOR)) {
             dueTick = 0;
             return null;
         }

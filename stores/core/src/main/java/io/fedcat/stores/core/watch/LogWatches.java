@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,20 @@ public final class LogWatches implements AutoCloseable {
         if (watch != null) {
             watch.accompany(begin);
         }
+    }
+
+    /** Has a watched log's publisher join it again, though it has done so before. */
+    public void doubtHold(TableName table, String source) {
+        Following watch = watches.get(new Key(table, source));
+        if (watch != null) {
+            watch.isHoldDoubted.set(true);
+        }
+    }
+
+    /** Whether {@link #doubtHold} has been called since this was. */
+    public boolean takeDoubt(TableName table, String source) {
+        Following watch = watches.get(new Key(table, source));
+        return watch != null && watch.isHoldDoubted.getAndSet(false);
     }
 
     @Override
@@ -134,6 +149,7 @@ public final class LogWatches implements AutoCloseable {
         private final Key key;
         private final Tenancy tenancy;
         private final Listener listener;
+        private final AtomicBoolean isHoldDoubted = new AtomicBoolean();
         private LaneBounds published;
         private long publishedVersion;
         private Map<String, String> ownSettings = Map.of();
