@@ -41,7 +41,8 @@ class WatchedPublisherIT extends OnOneTable {
             publisher.round();
 
             shipments.assertExact();
-            assertThat(watch.ends()).contains(shipments.table().source(LOG).lanes().end());
+            assertThat(watch.ends())
+                    .contains(shipments.table().source(LOG).lanes().end());
         }
     }
 

@@ -98,7 +98,7 @@ class WatcherLongIT {
         tables.forEach(Watched::publishByCheck);
         tables.subList(0, topics.size()).forEach(table -> table.log.append(0, ids(0, 2)));
 
-        tables.forEach(table -> assertThat(table.publishFromWatch()).hasSize(2));
+        tables.forEach(table -> table.publishFromWatch(2));
         assertThat(kafkaThreads() - before).isLessThan(10);
         stores.close();
         eventually(() -> kafkaThreads() <= before);
@@ -185,7 +185,7 @@ class WatcherLongIT {
         assertThat(sound.news).doesNotContain(News.CHANGED);
         sound.heed();
         sound.log.append(0, ids(3, 5));
-        assertThat(sound.publishFromWatch()).hasSize(2);
+        sound.publishFromWatch(2);
     }
 
     @Test
@@ -206,7 +206,7 @@ class WatcherLongIT {
             kept.awaitNews(News.CHANGED);
             assertThat(kept.watch.ends()).isEmpty();
             elsewhere.log.append(0, ids(3, 4));
-            assertThat(elsewhere.publishFromWatch()).hasSize(1);
+            elsewhere.publishFromWatch(1);
             Disk.deleteTree(partition);
             Files.move(copy, partition);
         } finally {
@@ -215,7 +215,7 @@ class WatcherLongIT {
 
         eventually(() -> kept.heed() == Finding.NOTHING);
         kept.log.append(0, ids(3, 4));
-        assertThat(kept.publishFromWatch()).hasSize(1);
+        kept.publishFromWatch(1);
         lost.log.append(0, ids(100, 110));
         eventually(() -> {
             Finding found = lost.heed();
@@ -265,6 +265,15 @@ class WatcherLongIT {
             published = checked();
             watch.published(published, ++version);
             heed();
+        }
+
+        /** A look may come between two records of one append. */
+        void publishFromWatch(int expected) {
+            int rows = 0;
+            while (rows < expected) {
+                rows += publishFromWatch().size();
+            }
+            assertThat(rows).isEqualTo(expected);
         }
 
         /** Returns the new rows, which must be those that a reader finds. */
