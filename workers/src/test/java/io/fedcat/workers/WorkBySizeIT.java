@@ -6,6 +6,7 @@ import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static io.fedcat.workers.fixture.Shipments.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fedcat.data.error.StoreException;
 import io.fedcat.model.table.Table;
@@ -64,6 +65,19 @@ class WorkBySizeIT extends OnOneTable {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> moveAfter(Duration.ofHours(2)))
                 .withMessageContaining("remove_orphan_files");
+    }
+
+    @Test
+    void aMoverThatPutsOffItsCheckOfTheLogSleepsOnlyUntilThen() {
+        Mover mover = Mover.paced(shipments.context("mover"), HOURLY, new Pace(HOURLY));
+        long began = System.nanoTime();
+        mover.drain();
+        assertThat(mover.sleep().orElseThrow().atMost()).isGreaterThan(Duration.ofDays(1));
+
+        mover.drain();
+
+        assumeTrue(System.nanoTime() - began < Duration.ofSeconds(10).toNanos());
+        assertThat(mover.sleep().orElseThrow().atMost()).isLessThanOrEqualTo(Duration.ofSeconds(10));
     }
 
     @Test

@@ -29,6 +29,10 @@ record TopicPolicy(Topic topic, Config config) {
         /** Those that this process may not read. */
         static final Watched REFUSED = new Watched(true, "", "");
 
+        boolean isLimited() {
+            return !retentionMs.equals(UNLIMITED) || !retentionBytes.equals(UNLIMITED);
+        }
+
         static Watched of(List<DescribeConfigsResourceResult> settings) {
             Map<String, String> values = new HashMap<>();
             settings.forEach(setting ->

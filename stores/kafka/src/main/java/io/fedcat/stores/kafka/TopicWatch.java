@@ -43,6 +43,7 @@ final class TopicWatch implements LogWatch {
     final String hosts;
     final String topic;
 
+    private final boolean acceptsRetention;
     private final Listener listener;
     private final Consumer<TopicWatch> onClose;
 
@@ -79,6 +80,7 @@ final class TopicWatch implements LogWatch {
     TopicWatch(Address address, LaneBounds published, Listener listener, Consumer<TopicWatch> onClose) {
         this.hosts = address.hosts().intern();
         this.topic = address.name();
+        this.acceptsRetention = TopicOptions.of(address).acceptsRetention();
         this.published = published;
         this.listener = listener;
         this.onClose = onClose;
@@ -220,7 +222,9 @@ final class TopicWatch implements LogWatch {
             return lose(now);
         }
         failures = 0;
-        boolean hasOtherSettings = look.settings != null && settings != null && !look.settings.equals(settings);
+        // A limit may have been set before the watch began, and an idle table's mover never looks.
+        boolean hasOtherSettings = look.settings != null
+                && (settings == null ? look.settings.isLimited() && !acceptsRetention : !look.settings.equals(settings));
         if (look.settings != null && !look.settings.equals(settings)) {
             settings = look.settings;
         }

@@ -149,6 +149,16 @@ class WatcherLongIT {
     }
 
     @Test
+    void aLimitedRetentionFromBeforeTheWatchIsToldToo() {
+        String topic = UUID.randomUUID().toString();
+        cluster.topics().create(topic, 1, Map.of("retention.ms", "600000"));
+
+        Watched limited = new Watched(topic, 1);
+
+        eventually(() -> limited.news.contains(News.CHANGED));
+    }
+
+    @Test
     void whateverElseHappensToAnIdleTopicIsToldOnlyToItsOwnTable() throws Exception {
         List<Watched> tables =
                 createTopics(8, 0).stream().map(this::withPublishedRecords).toList();
