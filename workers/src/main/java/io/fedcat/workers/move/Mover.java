@@ -193,13 +193,15 @@ public final class Mover extends Worker {
     /** Ends a round that moves nothing. */
     private boolean rest(Table table) {
         // A change of the log wakes it only once, so it must not sleep past a check that it has put off.
-        boolean owesCheck = table.source(route.from()).kind() == SourceKind.LOG && System.nanoTime() - nextCheckNanos < 0;
+        boolean owesCheck =
+                table.source(route.from()).kind() == SourceKind.LOG && System.nanoTime() - nextCheckNanos < 0;
         checkIdleLog(table);
         if (pace != null && obstacle().isEmpty()) {
             Sleep untilDue = MoverSleep.after(table, route, pace.untilDue());
-            sleep = Optional.of(owesCheck && untilDue.atMost().compareTo(IDLE_CHECK_EVERY) > 0
-                    ? new Sleep(IDLE_CHECK_EVERY, untilDue.when(), untilDue.horizon(), untilDue.log())
-                    : untilDue);
+            sleep = Optional.of(
+                    owesCheck && untilDue.atMost().compareTo(IDLE_CHECK_EVERY) > 0
+                            ? new Sleep(IDLE_CHECK_EVERY, untilDue.when(), untilDue.horizon(), untilDue.log())
+                            : untilDue);
         }
         return false;
     }

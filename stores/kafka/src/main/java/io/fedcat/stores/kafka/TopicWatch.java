@@ -224,7 +224,9 @@ final class TopicWatch implements LogWatch {
         failures = 0;
         // A limit may have been set before the watch began, and an idle table's mover never looks.
         boolean hasOtherSettings = look.settings != null
-                && (settings == null ? look.settings.isLimited() && !acceptsRetention : !look.settings.equals(settings));
+                && (settings == null
+                        ? look.settings.isLimited() && !acceptsRetention
+                        : !look.settings.equals(settings));
         if (look.settings != null && !look.settings.equals(settings)) {
             settings = look.settings;
         }
