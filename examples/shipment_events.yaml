@@ -4,6 +4,7 @@
 #
 # A location that is a relative path goes under --store-dir. 'fedcat up --secured' allows each table NAMESPACE/TABLE there.
 # 'move' tells 'fedcat workers' where a source's rows go, how long they stay first, and how often each lane is handed off.
+# A day in a row store suits up to about 300 events a second. For more, move the log to files: see docs/stores.md.
 table: tidewater.shipment_events
 
 columns:

@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import org.apache.iceberg.aws.s3.S3FileIO;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.data.row.BatchReader;
@@ -55,16 +56,18 @@ final class HistoryWriter {
     private static final Pattern TAIL = Pattern.compile("crc32c-([0-9]+)-");
 
     private final History history;
-    private final Deployment deployment;
+    private final S3FileIO bucket;
+    private final String location;
     private final PaddedFiles padded;
     private final WorkerContext context;
     private final Table table;
     private final Projection columns;
     private final FileIO scratch = new InMemoryFileIO();
 
-    HistoryWriter(History history, Deployment deployment, PaddedFiles padded, WorkerContext context, Table table) {
+    HistoryWriter(History history, S3FileIO bucket, String location, PaddedFiles padded, WorkerContext context, Table table) {
         this.history = history;
-        this.deployment = deployment;
+        this.bucket = bucket;
+        this.location = location;
         this.padded = padded;
         this.context = context;
         this.table = table;
@@ -73,8 +76,8 @@ final class HistoryWriter {
 
     /** Writes the attached files as somebody else's table, and returns its metadata file. */
     String writeOwnersTable(List<Event.Column> fields) {
-        String home = deployment.s3.location() + "/owner";
-        OwnersTable owner = new OwnersTable(deployment.bucket, home, fields);
+        String home = location + "/owner";
+        OwnersTable owner = new OwnersTable(bucket, home, fields);
         for (int first = 0; first < history.attached(); first += FILES_IN_A_MANIFEST) {
             owner.append(write(first, history.attached(), file -> home + "/data/part-" + file, false));
         }
@@ -132,9 +135,9 @@ final class HistoryWriter {
     }
 
     private Manifest manifest(int first, List<DataFile> files) throws IOException {
-        String path = deployment.s3.location() + "/setup/" + first + ".avro";
+        String path = location + "/setup/" + first + ".avro";
         try (ManifestWriter<DataFile> manifest =
-                ManifestFiles.write(2, PartitionSpec.unpartitioned(), deployment.bucket.newOutputFile(path), null)) {
+                ManifestFiles.write(2, PartitionSpec.unpartitioned(), bucket.newOutputFile(path), null)) {
             files.forEach(manifest::add);
         }
         return new Manifest(path, (long) files.size() * History.ROWS, columns.schemaId());
