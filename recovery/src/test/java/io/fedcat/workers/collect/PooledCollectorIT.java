@@ -68,6 +68,26 @@ class PooledCollectorIT extends OnOwnCatalog {
     }
 
     @Test
+    void aHandOffIsConfirmedBeforeItsLogForgetsItThoughAPinHoldsTheHorizon() {
+        moveEvery("1h");
+        assertThat(surveysAtAWake()).isTrue();
+        var unused = shipments.pin("held");
+        shipments.handOff(10);
+        agenda.noteHandOffs(shipments.table(), () -> Duration.ofMinutes(40));
+        assertThat(surveysAtAWake()).isFalse();
+        assertThat(sleep.orElseThrow().atMost()).isEqualTo(Duration.ofMinutes(20));
+        pass(Duration.ofMinutes(20));
+
+        assertThat(surveysAtAWake()).isTrue();
+
+        Table table = shipments.table();
+        assertThat(shipments.stores().files(table, table.source(FILES)).confirmedRows(Long.MAX_VALUE))
+                .isEqualTo(10);
+        shipments.handOff(1);
+        assertThat(sleep.orElseThrow().isEndedBy(shipments.table())).isTrue();
+    }
+
+    @Test
     void aDetachedStoreIsFreedAtTheHorizonWithoutPatience() {
         moveEvery("1h");
         shipments.ingest(ROWS, 5);

@@ -1,5 +1,8 @@
 package io.fedcat.workers.collect;
 
+import java.util.function.Supplier;
+import java.util.List;
+import java.util.Collections;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Digest;
 import io.fedcat.model.table.LaneVector;
@@ -51,6 +54,8 @@ public final class Agenda {
     private long definition = -1;
     private long positions;
     private long freed;
+    private long confirmed;
+    private boolean hasDeadline;
     private @Nullable Waiting waiting;
     private long checkAtNanos;
     private long patientUntilNanos;
@@ -80,6 +85,8 @@ public final class Agenda {
         isPutOff = true;
         checkAtNanos = within(isUnwritten(table) ? LEAST_SPREAD : longer(LEAST_SPREAD, patience(table)), 0);
         patientUntilNanos = checkAtNanos;
+        // The last pool may have left its hand-offs unconfirmed.
+        confirmed = isUnwritten(table) ? confirmed : -1;
         return sleep(table);
     }
 
@@ -96,6 +103,21 @@ public final class Agenda {
     /** Whether a round is due even if it can free nothing but the cache. */
     boolean isRoundDue(Table table) {
         return definition != definitionOf(table) || isBusy(table) || hasCome(checkAtNanos) || hasCome(cacheAtNanos);
+    }
+
+    /**
+     * A round confirms the rows in the files, by which a catalog that has gone back is noticed. That must come before a log deletes their
+     * records by itself, whatever the horizon does.
+     *
+     * @param timeLeft for the records that have just moved. It is asked once between two rounds.
+     */
+    void noteHandOffs(Table table, Supplier<Duration> timeLeft) {
+        if (!hasDeadline && movedFromLogs(table) != confirmed) {
+            long deadline = nanoClock.getAsLong()
+                    + Collections.min(List.of(LONGEST_PATIENCE, timeLeft.get().dividedBy(2))).toNanos();
+            checkAtNanos += Math.min(0, deadline - checkAtNanos);
+            hasDeadline = true;
+        }
     }
 
     boolean isBusy(Table table) {
@@ -142,6 +164,8 @@ public final class Agenda {
             waiting = null;
         }
         isPutOff = false;
+        confirmed = movedFromLogs(table);
+        hasDeadline = false;
         definition = definitionOf(table);
         positions = positionsOf(table);
         checkAtNanos = within(CHECK_EVERY, 0.9);
@@ -160,6 +184,7 @@ public final class Agenda {
         long nanos = LongStream.of(
                         checkAtNanos,
                         cacheAtNanos,
+                        hasDeadline || movedFromLogs(table) == confirmed ? checkAtNanos : within(LEAST_SPREAD, 0),
                         isPatient ? patientUntilNanos : checkAtNanos,
                         hasChanged ? cacheSeenAtNanos + LOOK_AT_CACHE_EVERY.toNanos() : checkAtNanos)
                 .map(at -> Math.max(0, at - now))
@@ -168,6 +193,10 @@ public final class Agenda {
         long busyFrom = positions + MANY_POSITIONS;
         long same = freed;
         Sleep sleep = Sleep.upTo(Duration.ofNanos(nanos)).orWhen(cut -> positionsOf(cut) >= busyFrom);
+        if (!hasDeadline) {
+            long moved = movedFromLogs(table);
+            sleep = sleep.orWhen(cut -> movedFromLogs(cut) != moved);
+        }
         if (!hasChanged) {
             sleep = sleep.orChangeOf(table);
         }
@@ -219,6 +248,13 @@ public final class Agenda {
 
     private static long definitionOf(Table table) {
         return Math.max(table.schema().id(), table.restoredAt());
+    }
+
+    private static long movedFromLogs(Table table) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .mapToLong(log -> sum(log.lanes().start()))
+                .sum();
     }
 
     private static long positionsOf(Table table) {

@@ -1,5 +1,9 @@
 package io.fedcat.workers.collect;
 
+import java.time.Duration;
+import io.fedcat.model.table.SourceKind;
+import java.util.Comparator;
+import io.fedcat.data.error.StoreException;
 import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.model.report.Concern;
@@ -41,6 +45,9 @@ public final class PooledCollector extends Worker {
         }
         Table table = found.get();
         boolean isBusy = agenda.isBusy(table);
+        if (!isBusy && !isUnfinished) {
+            agenda.noteHandOffs(table, () -> timeLeftInLogs(table));
+        }
         if (isUnfinished || isDue(table, horizon)) {
             isUnfinished = true;
             if (collector.round()) {
@@ -88,6 +95,19 @@ public final class PooledCollector extends Worker {
                 .isPresent();
         agenda.noteLookAtCache(table);
         return isFilling;
+    }
+
+    /** A mover takes a record while it has at least its longest stay left. */
+    private Duration timeLeftInLogs(Table table) {
+        try {
+            return table.sources().stream()
+                    .filter(source -> source.kind() == SourceKind.LOG)
+                    .flatMap(log -> context.stores().log(table, log).longestStay().stream())
+                    .min(Comparator.naturalOrder())
+                    .orElse(Agenda.CHECK_EVERY);
+        } catch (StoreException reportedByTheSurvey) {
+            return Duration.ZERO;
+        }
     }
 
     private boolean hasFormerSources(Table table) {
