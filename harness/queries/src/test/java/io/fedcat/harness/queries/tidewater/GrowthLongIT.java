@@ -1,5 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
+import io.fedcat.local.Patience;
+import io.fedcat.client.FedcatClient;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.move.Route;
 import io.fedcat.model.change.SourceSpec;
@@ -32,7 +34,6 @@ import java.io.IOException;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.stores.StoreSettings;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.splits.Split;
@@ -132,8 +133,8 @@ class GrowthLongIT {
         });
         steps.put("a collection", () -> {
             long version = context.client().clock().join().version();
-            await().atMost(Duration.ofMinutes(2))
-                    .until(() -> context.client().clock().join().horizon() >= version);
+            assertThat(Patience.until(Patience.LONG, () -> context.client().clock().join().horizon() >= version))
+                    .isTrue();
             collector.drain();
             assertThat(collector.hasCollected(Deployment.LOG)).isTrue();
         });
