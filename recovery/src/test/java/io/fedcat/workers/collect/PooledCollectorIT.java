@@ -149,7 +149,7 @@ class PooledCollectorIT extends OnOwnCatalog {
 
         assertThat(surveysAtAWake()).isTrue();
 
-        assertThat(sleep.orElseThrow().atMost()).isLessThan(Duration.ofHours(1));
+        assertThat(sleep.orElseThrow().atMost()).isLessThan(Duration.ofHours(8));
         assertThat(agenda.cache.unusedFiles()).isGreaterThanOrEqualTo(19);
     }
 

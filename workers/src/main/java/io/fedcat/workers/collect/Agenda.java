@@ -1,5 +1,6 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.stores.core.cache.CacheCollector;
 import java.util.function.Supplier;
 import java.util.List;
 import java.util.Collections;
@@ -38,7 +39,7 @@ public final class Agenda {
     private static final Duration LEAST_SPREAD = Duration.ofMinutes(20);
 
     /** The unused files of a cache share this time between two rounds. */
-    private static final Duration CACHE_WAIT_FOR_ALL = Duration.ofHours(12);
+    private static final Duration CACHE_WAIT_FOR_ALL = Duration.ofDays(7);
 
     /** Pools that share more spread their first rounds. */
     private static final int FEW_TABLES = 64;
@@ -172,7 +173,7 @@ public final class Agenda {
         patientUntilNanos = now + patience(table).toNanos();
         cacheAtNanos = unusedFiles == 0
                 ? now + CHECK_EVERY.toNanos()
-                : now + Math.min(patience(table).toNanos(), CACHE_WAIT_FOR_ALL.toNanos() / unusedFiles);
+                : now + Math.min(longer(patience(table), CacheCollector.DEFAULT_GRACE).toNanos(), CACHE_WAIT_FOR_ALL.toNanos() / unusedFiles);
         noteLookAtCache(table);
     }
 

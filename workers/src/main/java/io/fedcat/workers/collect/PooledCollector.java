@@ -20,7 +20,7 @@ import java.util.Optional;
 /** A pool's collector. Most of its rounds only ask the catalog, and it opens the stores when its {@link Agenda} says so. */
 public final class PooledCollector extends Worker {
     /** A renderer alone leaves far fewer between two rounds. */
-    private static final int MANY_INDEXES = 16;
+    private static final int MANY_CACHED_FILES = 16;
 
     private final Agenda agenda;
     private final TableClient catalog;
@@ -89,9 +89,9 @@ public final class PooledCollector extends Worker {
                 .filter(home -> context.stores()
                                 .files(table, home)
                                 .cache()
-                                .listIndexes()
+                                .listFiles()
                                 .size()
-                        >= MANY_INDEXES)
+                        >= MANY_CACHED_FILES)
                 .isPresent();
         agenda.noteLookAtCache(table);
         return isFilling;
