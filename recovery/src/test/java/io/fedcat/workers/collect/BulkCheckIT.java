@@ -1,5 +1,9 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.workers.Segmenting;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.fixture.Shipments;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,7 +79,7 @@ class BulkCheckIT extends OnOwnCatalog {
     @ParameterizedTest
     @EnumSource
     void onlyTheBlockOfAFaultIsLeftToTheSearch(Fault fault) {
-        publish();
+        publish(RECORDS);
         List<Chunk> cached = render();
         move(fault.copy);
 
@@ -97,7 +101,7 @@ class BulkCheckIT extends OnOwnCatalog {
 
     @Test
     void signedFilesStandInForTheLog() {
-        publish();
+        publish(RECORDS);
         List<Chunk> cached = render();
         shipments.move(LOG, FILES);
         assertThat(dir.resolve(LOG).toFile().renameTo(dir.resolve("away").toFile()))
@@ -107,8 +111,23 @@ class BulkCheckIT extends OnOwnCatalog {
     }
 
     @Test
+    void aRowGroupThatWasCopiedAsItIsNeedsOnlyTheSignedTail() throws IOException {
+        publish(40_000);
+        List<Chunk> cached = render();
+        new Mover(shipments.context("mover").withSegmenting(Segmenting.ALWAYS), Shipments.route(LOG, FILES)).drain();
+        for (Path file : Volumes.filesIn(dir, "/cache/files/.*parquet$")) {
+            flipAByteOf(file);
+        }
+        assertThat(inDoubt(cached)).isEmpty();
+
+        flipAByteOf(Volumes.filesIn(dir, "/data/.*parquet$").get(0));
+
+        assertThatThrownBy(() -> inDoubt(cached)).hasMessageContaining("damaged");
+    }
+
+    @Test
     void filesThatNoWorkerHasSignedDoNot() throws IOException {
-        publish();
+        publish(RECORDS);
         List<Chunk> cached = render();
         shipments.move(LOG, FILES);
         for (Path key : Volumes.filesIn(dir, "/signers/")) {
@@ -125,8 +144,14 @@ class BulkCheckIT extends OnOwnCatalog {
         }
     }
 
-    private void publish() {
-        shipments.produce(RECORDS);
+    private static void flipAByteOf(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[100] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private void publish(int records) {
+        shipments.produce(records);
         try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
             publisher.finish();
         }

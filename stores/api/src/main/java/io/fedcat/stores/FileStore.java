@@ -121,6 +121,14 @@ public interface FileStore extends Store {
     long requireFilesBut(FileBounds bounds, LongPredicate isOld);
 
     /**
+     * As {@link #batches} for one of the store's own or cached files, without some of its row groups.
+     *
+     * @param isLeftOut is asked once about each group's name, if it has one, before this returns. Two groups of one name have the same rows.
+     *     A file with a {@link DataFile#digest} is not read for its names.
+     */
+    BatchReader batchesBut(DataFile file, Projection columns, Predicate<String> isLeftOut);
+
+    /**
      * As {@link #collect}, but it does not list the data files. It finds those that a manifest of its own names, and so leaves the ones
      * whose writer died before it wrote a manifest.
      */

@@ -1,5 +1,8 @@
 package io.fedcat.workers.collect;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import io.fedcat.stores.FileStore;
 import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Batch;
@@ -30,7 +33,8 @@ import java.util.stream.Stream;
 
 /**
  * Proves the usual case quickly: a log's moved records have each one equal copy, in the newest files. It compares {@link BlockSums}, and
- * reads both sides in batches on several threads. What it cannot prove, for whatever reason, it leaves to a {@link CopySearch}.
+ * reads both sides in batches on several threads. A row group that was copied as it is from a signed file is left out on both sides.
+ * What it cannot prove, for whatever reason, it leaves to a {@link CopySearch}.
  */
 final class BulkCheck {
     private static final StoreThreads THREADS = new StoreThreads(
@@ -52,6 +56,9 @@ final class BulkCheck {
     private final List<Chunk> cached;
     private final BlockSums sums;
     private final DeadSet dead;
+
+    /** By the names of the row groups of whole cached files, whether one has been found among the copies. */
+    private final Map<String, Boolean> twins = new ConcurrentHashMap<>();
 
     /** For each lane, where the reading of the originals goes on. */
     private final Map<Integer, Long> next = new HashMap<>();
@@ -82,18 +89,43 @@ final class BulkCheck {
             return moved;
         }
         oldestFirst.sort(Comparator.comparingLong(NewestFiles.File::token));
-        List<List<NewestFiles.File>> steps =
-                Slices.of(oldestFirst, file -> file.data().rows(), ROWS_OF_A_STEP);
-        for (List<NewestFiles.File> step : steps.subList(0, steps.size() - 1)) {
-            runAll(copiesIn(step));
-            runAll(originalsUpTo(sums.copied()));
-            onProgress.accept(proved());
+        Cover cover = coverOf(moved);
+        if (LaneRanges.positions(cover.gaps().stream().map(Cover.Gap::range).toList()) <= ROWS_OF_A_STEP) {
+            compareAtOnce(oldestFirst, cover);
+        } else {
+            compareInSteps(oldestFirst, onProgress);
         }
-        runAll(Stream.concat(copiesIn(steps.get(steps.size() - 1)), originalsUpTo(moved)));
         for (int tries = 0; tries < FURTHER_TRIES && sums.lacking() > 0; tries++) {
             runAll(copiesIn(files.take(sums.lacking())));
         }
         return sums.inDoubt();
+    }
+
+    private void compareAtOnce(List<NewestFiles.File> files, Cover cover) {
+        Map<Cover.Piece, List<String>> groups = new ConcurrentHashMap<>();
+        runAll(cover.pieces().stream().filter(Cover.Piece::whole).map(piece -> () -> {
+            List<String> names = new ArrayList<>();
+            readCachedBut(piece, names::add);
+            groups.put(piece, names);
+            names.forEach(name -> twins.put(name, false));
+        }));
+        runAll(Stream.concat(copiesIn(files), originalsIn(cover, piece -> !piece.whole())));
+        // The others' rows are about to be added, so no copy may be left out for them any more.
+        twins.values().removeIf(found -> !found);
+        runAll(groups.entrySet().stream()
+                .filter(piece -> !twins.keySet().containsAll(piece.getValue()))
+                .map(piece -> () -> readCachedBut(piece.getKey(), twins::containsKey)));
+    }
+
+    private void compareInSteps(List<NewestFiles.File> oldestFirst, Consumer<LaneVector> onProgress) {
+        List<List<NewestFiles.File>> steps =
+                Slices.of(oldestFirst, file -> file.data().rows(), ROWS_OF_A_STEP);
+        for (List<NewestFiles.File> step : steps) {
+            runAll(copiesIn(step));
+            runAll(originalsUpTo(sums.copied()));
+            onProgress.accept(proved());
+        }
+        runAll(originalsUpTo(moved));
     }
 
     private static void runAll(Stream<Runnable> work) {
@@ -109,10 +141,15 @@ final class BulkCheck {
     }
 
     private Stream<Runnable> copiesIn(List<NewestFiles.File> files) {
-        return files.stream()
-                .map(file -> () -> read(
-                        stores.files(table, file.source()).batches(file.data(), Projection.all(table, file.source())),
-                        sums::addCopies));
+        return files.stream().map(file -> () -> {
+            FileStore store = stores.files(table, file.source());
+            Projection columns = Projection.all(table, file.source());
+            read(
+                    twins.containsValue(false)
+                            ? store.batchesBut(file.data(), columns, name -> twins.replace(name, false, true))
+                            : store.batches(file.data(), columns),
+                    sums::addCopies);
+        });
     }
 
     /** @param ends one for each of the moved ranges */
@@ -122,10 +159,24 @@ final class BulkCheck {
                 .filter(range -> range.length() > 0)
                 .toList();
         ends.forEach(range -> next.put(range.lane(), range.to()));
-        Cover cover = stores.cache(table).signed().formerly(table, log, unread, cached);
+        return originalsIn(coverOf(unread), any -> true);
+    }
+
+    private Cover coverOf(List<LaneRange> ranges) {
+        return stores.cache(table).signed().formerly(table, log, ranges, cached);
+    }
+
+    private Stream<Runnable> originalsIn(Cover cover, Predicate<Cover.Piece> wanted) {
         return Stream.concat(
-                cover.pieces().stream().map(piece -> () -> readCached(piece)),
+                cover.pieces().stream().filter(wanted).map(piece -> () -> readCached(piece)),
                 fetches(cover.gaps()).stream().map(ranges -> () -> readLog(ranges)));
+    }
+
+    private void readCachedBut(Cover.Piece whole, Predicate<String> isLeftOut) {
+        Source home = TableCache.homeOf(table).orElseThrow();
+        readOriginals(
+                whole.ranges(),
+                () -> stores.files(table, home).batchesBut(whole.file().listed(), Projection.all(table, home), isLeftOut));
     }
 
     private void readCached(Cover.Piece piece) {

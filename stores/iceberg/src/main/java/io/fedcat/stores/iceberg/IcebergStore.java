@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.parquet.RowGroupDigests;
 import io.fedcat.data.disk.Reserve;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.MissingDataException;
@@ -328,6 +329,12 @@ public final class IcebergStore implements FileStore {
     public BatchReader batches(io.fedcat.data.file.DataFile file, Projection columns) {
         requireLength(file);
         return ParquetReader.open(attachedFiles.ioFor(columns), file, columns);
+    }
+
+    @Override
+    public BatchReader batchesBut(io.fedcat.data.file.DataFile file, Projection columns, Predicate<String> isLeftOut) {
+        requireLength(file);
+        return RowGroupDigests.rowsBut(io, file, FileField.of(columns), isLeftOut);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.fedcat.stores.parquet;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -167,6 +168,13 @@ public final class CheckedFile implements FileBytes {
                 : Signatures.in(tailBytes, verifier).orElse(null);
         loaded = null;
         return Optional.ofNullable(signed);
+    }
+
+    /** Those that were signed for the parts which begin in a stretch, in order. There are none unless the file has been verified. */
+    List<ByteBuffer> signedDigestsOf(long start, long count) {
+        return signed == null
+                ? List.of()
+                : List.copyOf(signed.digests().subMap(start, start + count).values());
     }
 
     CheckedFile needing(Map<Integer, Conversion> needed) {

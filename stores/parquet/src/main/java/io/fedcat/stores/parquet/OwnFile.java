@@ -1,5 +1,6 @@
 package io.fedcat.stores.parquet;
 
+import java.nio.ByteBuffer;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
@@ -129,6 +130,18 @@ final class OwnFile implements AutoCloseable {
                         Arrays.stream(places).filter(place -> place >= 0).mapToObj(group.getColumns()::get))
                 .mapToLong(chunk -> chunk.getMeta_data().getTotal_compressed_size())
                 .sum();
+    }
+
+    /** It is empty if the file lacks that leaf. */
+    Optional<ColumnMetaData> descriptionOf(RowGroup group, int leaf) {
+        return places[leaf] < 0
+                ? Optional.empty()
+                : Optional.of(group.getColumns().get(places[leaf]).getMeta_data());
+    }
+
+    /** See {@link CheckedFile#signedDigestsOf}. */
+    List<ByteBuffer> signedDigestsOf(long start, long length) {
+        return file.signedDigestsOf(start, length);
     }
 
     /** @param leaf its index among those that were asked for. The file must have it. */

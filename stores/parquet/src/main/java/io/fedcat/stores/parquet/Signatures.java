@@ -1,5 +1,7 @@
 package io.fedcat.stores.parquet;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.fedcat.data.util.Sha256;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -29,7 +31,7 @@ public final class Signatures {
      * @param digest of all that was signed, in hexadecimal
      * @param digests by the start of each part after the first, which is Parquet's magic number
      */
-    record Verified(String digest, ByteBuffer statement, Map<Long, ByteBuffer> digests) {
+    record Verified(String digest, ByteBuffer statement, SortedMap<Long, ByteBuffer> digests) {
         /** Whether a part before the tail was signed with the bytes that begin at this offset. */
         boolean has(Checksums.Part part, byte[] bytes, int offset) {
             return (part.start() == 0 && part.length() == ParquetFooter.MAGIC_BYTES)
@@ -69,7 +71,7 @@ public final class Signatures {
                     HexFormat.of().formatHex(digest),
                     ByteBuffer.wrap(in.bytes()),
                     in.list(same -> Map.entry(in.number(), ByteBuffer.wrap(in.bytes()))).stream()
-                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, other) -> one, TreeMap::new))));
         } catch (CatalogException onlyAFooter) {
             return Optional.empty();
         }
