@@ -47,21 +47,19 @@ class PooledCollectorIT extends OnOwnCatalog {
     void hourlyHandOffsGetARoundAfterEight() {
         moveEvery("1h");
         assertThat(surveysAtAWake()).isTrue();
-        int rounds = 0;
-        for (int hour = 1; hour <= 8; hour++) {
+        for (int hour = 1; hour < 8; hour++) {
             pass(Duration.ofHours(1));
             shipments.handOff(1);
             if (hour == 1) {
                 assertThat(sleep.orElseThrow().isEndedBy(shipments.table())).isTrue();
+                awaitHorizon();
             }
-            rounds += surveysAtAWake() ? 1 : 0;
-            assertThat(sleep.orElseThrow().atMost()).isLessThanOrEqualTo(Duration.ofHours(8));
+            assertThat(surveysAtAWake()).isFalse();
+            assertThat(sleep.orElseThrow().atMost()).isLessThanOrEqualTo(Duration.ofHours(8 - hour));
         }
+        pass(Duration.ofHours(1));
         awaitHorizon();
-        rounds += surveysAtAWake() ? 1 : 0;
-        assertThat(rounds).isEqualTo(1);
 
-        pass(Duration.ofHours(8));
         assertThat(surveysAtAWake()).isTrue();
         assertThat(shipments.collect()).isEmpty();
         assertThat(sleep.orElseThrow().atMost()).isGreaterThan(Duration.ofDays(6));
