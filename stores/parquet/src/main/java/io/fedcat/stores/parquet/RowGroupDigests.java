@@ -15,7 +15,7 @@ import org.apache.parquet.format.RowGroup;
 
 /**
  * Names each row group of a {@link Draft}'s file by all that its decoding depends on: the description and the bytes of each chunk. So two
- * groups of one name have the same rows, and a copy can be recognized without decoding it. A signed file's names come from its tail alone.
+ * groups of one name have the same rows, and a copy can be recognized without decoding it. A signed file's names come from its tail only.
  */
 public final class RowGroupDigests {
     private RowGroupDigests() {}
