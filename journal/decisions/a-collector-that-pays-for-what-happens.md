@@ -14,7 +14,7 @@ Date: 2027-01-10. Area: workers. Status: in use.
 | List `metadata/`, and read its orphaned manifests | Chosen. It needs no memory of earlier rounds. The retained names are kept as 8 bytes each, only to save reading |
 
 Everything is listed at first, hourly, and always in a store of up to 500 files. Orphans on S3 are deleted 16 at once after one look at the fence, in place of one look each.
-`GrowthLongIT` counts a round after a hand-off and a fold: 32 reads, 29 listings, a write and 4 deletions, both with 1,000 files and with 10,000.
+`GrowthLongIT` counts a round after a hand-off and a fold: 21 reads, 29 listings, a write and 5 deletions, both with 1,000 files and with 10,000.
 
 ## When it runs
 

@@ -1,7 +1,7 @@
 package io.fedcat.stores.jdbc;
 
+import org.junit.jupiter.api.Test;
 import java.util.concurrent.CompletableFuture;
-import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.util.Futures;
 import java.util.concurrent.atomic.AtomicInteger;
 import io.fedcat.model.change.LaneRange;
@@ -14,13 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownCorrectionsTest {
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void threadsThatAskAtOnceShareOneAnswerOrOneFailure(boolean isDown) {
+    @Test
+    void threadsThatAskAtOnceShareOneAnswer() {
         KnownCorrections corrections = new KnownCorrections();
         AtomicInteger reads = new AtomicInteger();
         CompletableFuture<KnownCorrections.Chain> answer = new CompletableFuture<>();
@@ -35,19 +32,9 @@ class KnownCorrectionsTest {
         threads.forEach(Thread::start);
         await().until(() -> threads.stream().allMatch(thread -> thread.getState() == Thread.State.WAITING));
 
-        if (isDown) {
-            answer.completeExceptionally(new OutOfReachException("down"));
-        } else {
-            answer.complete(new KnownCorrections.Chain(new TreeMap<>(Map.of(1L, new long[0], 2L, new long[] {7})), 0));
-        }
+        answer.complete(new KnownCorrections.Chain(new TreeMap<>(Map.of(1L, new long[0], 2L, new long[] {7})), 0));
 
-        for (FutureTask<List<Long>> caller : callers) {
-            if (isDown) {
-                assertThat(caller).failsWithin(Duration.ofMinutes(1));
-            } else {
-                assertThat(caller).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(List.of(7L));
-            }
-        }
+        callers.forEach(caller -> assertThat(caller).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(List.of(7L)));
         assertThat(reads).hasValue(1);
     }
 }

@@ -48,6 +48,9 @@ class GrowthLongIT {
     private static final int WARM_UP_ROUNDS = 3;
     private static final int ROWS = 100;
 
+    /** One manifest lists 8,000 files. */
+    private static final int FOR_A_SECOND_MANIFEST = 3;
+
     @Test
     void tenTimesTheFilesTakeNoMoreRequests(@TempDir Path dir) throws IOException {
         Vertx vertx = Vertx.vertx();
@@ -67,7 +70,7 @@ class GrowthLongIT {
                 S3Requests many = Objects.requireNonNull(large.get(step));
                 assertThat(few.all()).as(step).isPositive();
                 assertThat(many.listings()).as("listings of " + step).isLessThanOrEqualTo(few.listings());
-                assertThat(many.all()).as(step).isLessThanOrEqualTo(few.all() * 6 / 5);
+                assertThat(many.all()).as(step).isLessThanOrEqualTo(few.all() + FOR_A_SECOND_MANIFEST);
             });
         } finally {
             vertx.close().await();
