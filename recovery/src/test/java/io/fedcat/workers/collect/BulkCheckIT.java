@@ -1,12 +1,9 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.workers.Segmenting;
-import io.fedcat.workers.move.Mover;
-import io.fedcat.workers.fixture.Shipments;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.data.row.Projection;
 import io.fedcat.data.row.Row;
@@ -23,8 +20,11 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cached.Chunk;
 import io.fedcat.stores.core.cache.CacheCollector;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;

@@ -1,9 +1,5 @@
 package io.fedcat.workers.collect;
 
-import io.fedcat.stores.core.cache.CacheCollector;
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.Collections;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Digest;
 import io.fedcat.model.table.LaneVector;
@@ -11,12 +7,16 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.core.cache.CacheCollector;
 import io.fedcat.workers.Sleep;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +115,8 @@ public final class Agenda {
     void noteHandOffs(Table table, Supplier<Duration> timeLeft) {
         if (!hasDeadline && movedFromLogs(table) != confirmed) {
             long deadline = nanoClock.getAsLong()
-                    + Collections.min(List.of(LONGEST_PATIENCE, timeLeft.get().dividedBy(2))).toNanos();
+                    + Collections.min(List.of(LONGEST_PATIENCE, timeLeft.get().dividedBy(2)))
+                            .toNanos();
             checkAtNanos += Math.min(0, deadline - checkAtNanos);
             hasDeadline = true;
         }
@@ -173,7 +174,11 @@ public final class Agenda {
         patientUntilNanos = now + patience(table).toNanos();
         cacheAtNanos = unusedFiles == 0
                 ? now + CHECK_EVERY.toNanos()
-                : now + Math.min(longer(patience(table), CacheCollector.DEFAULT_GRACE).toNanos(), CACHE_WAIT_FOR_ALL.toNanos() / unusedFiles);
+                : now
+                        + Math.min(
+                                longer(patience(table), CacheCollector.DEFAULT_GRACE)
+                                        .toNanos(),
+                                CACHE_WAIT_FOR_ALL.toNanos() / unusedFiles);
         noteLookAtCache(table);
     }
 

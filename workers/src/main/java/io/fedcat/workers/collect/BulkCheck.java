@@ -1,8 +1,5 @@
 package io.fedcat.workers.collect;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import io.fedcat.stores.FileStore;
 import io.fedcat.data.error.OutOfReachException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.row.Batch;
@@ -13,6 +10,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.StoreThreads;
 import io.fedcat.stores.Stores;
@@ -27,7 +25,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -176,7 +176,8 @@ final class BulkCheck {
         Source home = TableCache.homeOf(table).orElseThrow();
         readOriginals(
                 whole.ranges(),
-                () -> stores.files(table, home).batchesBut(whole.file().listed(), Projection.all(table, home), isLeftOut));
+                () -> stores.files(table, home)
+                        .batchesBut(whole.file().listed(), Projection.all(table, home), isLeftOut));
     }
 
     private void readCached(Cover.Piece piece) {

@@ -1,19 +1,19 @@
 package io.fedcat.workers.collect;
 
-import java.time.Duration;
-import io.fedcat.model.table.SourceKind;
-import java.util.Comparator;
-import io.fedcat.data.error.StoreException;
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.data.error.StoreException;
 import io.fedcat.model.report.Concern;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.core.cache.TableCache;
 import io.fedcat.workers.Sleep;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -86,12 +86,8 @@ public final class PooledCollector extends Worker {
             return false;
         }
         boolean isFilling = TableCache.homeOf(table)
-                .filter(home -> context.stores()
-                                .files(table, home)
-                                .cache()
-                                .listFiles()
-                                .size()
-                        >= MANY_CACHED_FILES)
+                .filter(home ->
+                        context.stores().files(table, home).cache().listFiles().size() >= MANY_CACHED_FILES)
                 .isPresent();
         agenda.noteLookAtCache(table);
         return isFilling;

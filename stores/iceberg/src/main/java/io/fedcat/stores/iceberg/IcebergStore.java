@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.parquet.RowGroupDigests;
 import io.fedcat.data.disk.Reserve;
 import io.fedcat.data.error.FencedException;
 import io.fedcat.data.error.MissingDataException;
@@ -86,6 +85,7 @@ import io.fedcat.stores.parquet.OriginReader;
 import io.fedcat.stores.parquet.OwnFooter;
 import io.fedcat.stores.parquet.ParquetReader;
 import io.fedcat.stores.parquet.ParquetWriter;
+import io.fedcat.stores.parquet.RowGroupDigests;
 import io.fedcat.stores.parquet.Seals;
 import io.fedcat.stores.parquet.SignedFileIO;
 import java.io.IOException;

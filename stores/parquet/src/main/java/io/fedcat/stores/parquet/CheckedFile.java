@@ -1,6 +1,5 @@
 package io.fedcat.stores.parquet;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,6 +9,7 @@ import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.parquet.Checksums.Part;
 import io.fedcat.stores.parquet.bounded.HeapBudget;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.fedcat.stores.parquet;
 
-import java.nio.ByteBuffer;
 import io.fedcat.data.error.MissingDataException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.data.file.DataFile;
@@ -8,6 +7,7 @@ import io.fedcat.data.row.Batch;
 import io.fedcat.data.row.BatchReader;
 import io.fedcat.data.row.Origin;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;

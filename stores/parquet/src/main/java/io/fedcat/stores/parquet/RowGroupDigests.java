@@ -1,14 +1,14 @@
 package io.fedcat.stores.parquet;
 
-import io.fedcat.data.row.Values;
+import io.fedcat.data.file.DataFile;
 import io.fedcat.data.row.BatchReader;
-import java.util.function.Predicate;
-import java.util.List;
+import io.fedcat.data.row.Values;
 import io.fedcat.data.util.Sha256;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.data.file.DataFile;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Predicate;
 import org.apache.iceberg.io.FileIO;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -53,9 +53,13 @@ public final class RowGroupDigests {
             }
             long start = ParquetFooter.startOf(chunk);
             // A column's name is no part of its values.
-            out.text(EncodedChunk.moved(chunk, -start).setPath_in_schema(List.of()).toString());
+            out.text(EncodedChunk.moved(chunk, -start)
+                    .setPath_in_schema(List.of())
+                    .toString());
             List<ByteBuffer> signed = file.signedDigestsOf(start, chunk.getTotal_compressed_size());
-            out.list(signed.isEmpty() ? digestsOf(file.chunkOf(group, leaf).bytes()) : signed, (same, digest) -> same.bytes(Values.bytes(digest)));
+            out.list(
+                    signed.isEmpty() ? digestsOf(file.chunkOf(group, leaf).bytes()) : signed,
+                    (same, digest) -> same.bytes(Values.bytes(digest)));
         }
         return HexFormat.of().formatHex(Sha256.of(out.toArray()));
     }

@@ -1,7 +1,5 @@
 package io.fedcat.stores.parquet;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.fedcat.data.util.Sha256;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -11,6 +9,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -71,7 +71,8 @@ public final class Signatures {
                     HexFormat.of().formatHex(digest),
                     ByteBuffer.wrap(in.bytes()),
                     in.list(same -> Map.entry(in.number(), ByteBuffer.wrap(in.bytes()))).stream()
-                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, other) -> one, TreeMap::new))));
+                            .collect(Collectors.toMap(
+                                    Map.Entry::getKey, Map.Entry::getValue, (one, other) -> one, TreeMap::new))));
         } catch (CatalogException onlyAFooter) {
             return Optional.empty();
         }

@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries.tidewater;
 
-import org.apache.iceberg.aws.s3.S3FileIO;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.data.row.BatchReader;
@@ -42,6 +41,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.aws.s3.S3FileIO;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.FileIO;
 
@@ -64,7 +64,8 @@ final class HistoryWriter {
     private final Projection columns;
     private final FileIO scratch = new InMemoryFileIO();
 
-    HistoryWriter(History history, S3FileIO bucket, String location, PaddedFiles padded, WorkerContext context, Table table) {
+    HistoryWriter(
+            History history, S3FileIO bucket, String location, PaddedFiles padded, WorkerContext context, Table table) {
         this.history = history;
         this.bucket = bucket;
         this.location = location;

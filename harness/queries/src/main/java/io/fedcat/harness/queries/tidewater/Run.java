@@ -156,7 +156,8 @@ final class Run {
         SlowS3 proxy = deployment.slowS3.orElseThrow();
         proxy.standIn(files::answer);
         testbed.onClose(() -> proxy.standIn(request -> false));
-        HistoryWriter writer = new HistoryWriter(history, deployment.bucket, deployment.s3.location(), files, context, cuts.fresh());
+        HistoryWriter writer =
+                new HistoryWriter(history, deployment.bucket, deployment.s3.location(), files, context, cuts.fresh());
         if (history.own() > 0) {
             writer.writeOwnFiles(catalog);
         }
@@ -305,7 +306,8 @@ final class Run {
     private Scorecard.Reading read() {
         Table table = cuts.fresh();
         Map<String, Long> counts = new TreeMap<>(Map.of(
-                "Events published", Cuts.total(table.source(Deployment.LOG).lanes().end()),
+                "Events published",
+                        Cuts.total(table.source(Deployment.LOG).lanes().end()),
                 "Events that left the log",
                         Cuts.total(table.source(Deployment.LOG).lanes().start()),
                 "Rows that entered the row store",
@@ -315,10 +317,12 @@ final class Run {
                 "Corrections saved", rowStore.correctionsSaved()));
         if (plan.deployment.pools > 1) {
             // The table's own pool has other work than the rest.
-            deployment.processes().forEach((name, process) -> process.info()
-                    .totalCpuDuration()
-                    .filter(any -> name.startsWith(Deployment.POOL))
-                    .ifPresent(time -> counts.put("Processor ms of " + name, time.toMillis())));
+            deployment
+                    .processes()
+                    .forEach((name, process) -> process.info()
+                            .totalCpuDuration()
+                            .filter(any -> name.startsWith(Deployment.POOL))
+                            .ifPresent(time -> counts.put("Processor ms of " + name, time.toMillis())));
         }
         return new Scorecard.Reading(
                 timetable.nowMs(),

@@ -1,46 +1,45 @@
 package io.fedcat.harness.queries.tidewater;
 
-import io.fedcat.local.Patience;
-import io.fedcat.client.FedcatClient;
-import io.fedcat.model.table.Table;
-import io.fedcat.workers.move.Route;
-import io.fedcat.model.change.SourceSpec;
-import java.util.Map;
-import io.fedcat.workers.WorkerContext;
-import io.fedcat.stores.Stores;
-import io.fedcat.model.schema.ColumnType;
-import java.util.Objects;
-import io.fedcat.model.request.Commit;
-import io.fedcat.local.LocalCluster;
-import io.fedcat.model.change.CreateTable;
-import java.util.LinkedHashMap;
-import io.fedcat.local.stores.S3Server;
-import io.fedcat.harness.queries.rig.SlowS3;
-import io.fedcat.harness.queries.rig.S3Requests;
-import java.util.concurrent.atomic.AtomicLong;
-import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.ingest.Ingester;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import io.fedcat.workers.collect.Collector;
-import io.fedcat.model.table.TableName;
-import java.util.stream.LongStream;
-import java.util.List;
-import io.fedcat.workers.fold.Folder;
-import io.fedcat.engines.splits.Filter;
-import java.nio.file.Path;
-import io.fedcat.model.change.ColumnSpec;
-import java.io.IOException;
-import io.fedcat.workers.move.Mover;
-import io.fedcat.stores.StoreSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.engines.splits.Split;
+import io.fedcat.harness.queries.rig.S3Requests;
+import io.fedcat.harness.queries.rig.SlowS3;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.Patience;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.turn.TableClient;
 import io.vertx.core.Vertx;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.apache.iceberg.aws.s3.S3FileIO;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a table's daily work asks of S3 does not grow with its history. */
@@ -87,7 +86,8 @@ class GrowthLongIT {
             bucket.initialize(s3.settings());
             create(name, client, dir.resolve("log-" + files), s3.location() + "/" + files);
             WorkerContext context = WorkerContext.of(client, stores, name, "growth")
-                    .withListener(event -> assertThat(event.step()).as(event.toString()).isNotEqualTo(Step.FAILED));
+                    .withListener(event ->
+                            assertThat(event.step()).as(event.toString()).isNotEqualTo(Step.FAILED));
             try (PaddedFiles padded = new PaddedFiles(vertx, bucket, s3.location(), dir.resolve("pack-" + files))) {
                 proxy.standIn(padded::answer);
                 new HistoryWriter(
@@ -136,7 +136,8 @@ class GrowthLongIT {
         });
         steps.put("a collection", () -> {
             long version = context.client().clock().join().version();
-            assertThat(Patience.until(Patience.LONG, () -> context.client().clock().join().horizon() >= version))
+            assertThat(Patience.until(
+                            Patience.LONG, () -> context.client().clock().join().horizon() >= version))
                     .isTrue();
             collector.drain();
             assertThat(collector.hasCollected(Deployment.LOG)).isTrue();
