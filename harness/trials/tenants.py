@@ -190,7 +190,7 @@ def sql_escapes(w, c):
                 "duckdb_secrets()",
                 "duckdb_views",
                 "pg_catalog.pg_settings",
-                "information_schema.tables",
+                "system.information_schema.tables",
                 "sqlite_master",
             )
         ),

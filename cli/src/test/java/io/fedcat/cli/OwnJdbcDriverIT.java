@@ -700,6 +700,9 @@ class OwnJdbcDriverIT {
                                 column));
             }
             assertThat(listed.next()).isFalse();
+            assertThat(first(
+                            "SELECT count(*) FROM information_schema.columns WHERE table_name = ?", table.substring(2)))
+                    .isEqualTo("" + described.getColumnCount());
             assertThat(count(facts.getColumns(null, "n", table.substring(2), "c\\_time%")))
                     .isEqualTo(3);
             for (ResultSet types = facts.getTypeInfo(); types.next(); ) {

@@ -290,6 +290,23 @@ class SharedByGrantsLongIT {
         }
     }
 
+    @Test
+    void theInformationSchemaShowsOnlyTheCallersTablesAndEntersNoNarrowerRunner() throws IOException {
+        serve("");
+        addCaller("narrow", "a");
+        addCaller("wide", "a", "c.x");
+        assertThat(rows("narrow", "SELECT schema_name FROM information_schema.schemata"))
+                .hasToString("[[a]]");
+
+        assertThat(rows("wide", """
+                SELECT t.table_schema, tables.table_name, t.column_name, t.data_type, t.ordinal_position
+                FROM INFORMATION_SCHEMA.Tables JOIN "information_schema"."columns" t USING (table_schema, table_name), a.x
+                WHERE t.ordinal_position > x.id AND 'information_schema.tables' LIKE '%.tables' ORDER BY ALL"""))
+                .hasToString("[[a, x, name, VARCHAR, 2], [a, y, name, VARCHAR, 2], [c, x, name, VARCHAR, 2]]");
+
+        assertThat(server.output()).contains("serves the readers of [a]", "serves the readers of [a, c.x]");
+    }
+
     private void serve(String options) throws IOException {
         server =
                 new SqlServerProcess(cluster, (options + " --locations " + dir).strip(), Map.of("FEDCAT_LOG", "DEBUG"));

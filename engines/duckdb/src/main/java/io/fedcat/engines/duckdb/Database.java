@@ -47,9 +47,19 @@ final class Database implements AutoCloseable {
     private volatile boolean spoilt;
 
     Database(Instance instance) {
-        this.instance = instance;
-        this.connection = instance.connect();
+        this(instance, instance.connect());
         execute("BEGIN");
+    }
+
+    private Database(Instance instance, Connection connection) {
+        this.instance = instance;
+        this.connection = connection;
+    }
+
+    /** One that only parses, and so has nothing to undo. A connection and a transaction would take longer than that. */
+    static Database forParsing(SqlOptions options) {
+        Instance instance = Instances.any(options);
+        return new Database(instance, instance.root());
     }
 
     /** One that may open any file, until it is confined. */
@@ -68,6 +78,10 @@ final class Database implements AutoCloseable {
         } catch (SQLException e) {
             throw explain(e);
         }
+    }
+
+    void useThreads(int count) {
+        instance.useThreads(count);
     }
 
     /** Names files that a view reads, so that {@link #confine} leaves them within reach. */
@@ -221,7 +235,9 @@ final class Database implements AutoCloseable {
             closed = true;
         }
         try {
-            connection.close();
+            if (!connection.equals(instance.root())) {
+                connection.close();
+            }
         } catch (SQLException e) {
             throw explain(e);
         } finally {

@@ -32,6 +32,7 @@ final class Instance implements AutoCloseable {
     private final long startedAt = System.nanoTime();
     private final DuckDBConnection root;
     private volatile @Nullable Reach reach;
+    private volatile int threads = 1;
 
     Instance(SqlOptions options) {
         this.options = options;
@@ -63,7 +64,7 @@ final class Instance implements AutoCloseable {
 
     private static Properties settings(SqlOptions options, Path spills) {
         Properties settings = new Properties();
-        settings.setProperty("threads", Integer.toString(options.threads()));
+        settings.setProperty("threads", "1");
         // Its files are local and have just been checked. Reading them on further threads takes a third more CPU.
         settings.setProperty("async_threads", "0");
         settings.setProperty("memory_limit", options.memoryMib() + "MiB");
@@ -80,12 +81,32 @@ final class Instance implements AutoCloseable {
         return options;
     }
 
+    /** It starts with one, which is the caller's own. */
+    int threads() {
+        return threads;
+    }
+
+    void useThreads(int count) {
+        if (count != threads) {
+            try (Statement statement = root.createStatement()) {
+                statement.execute("SET threads = " + count);
+                threads = count;
+            } catch (SQLException e) {
+                throw new QueryException("could not start DuckDB's threads: " + e.getMessage(), e);
+            }
+        }
+    }
+
     SplitFunctions functions() {
         return functions;
     }
 
     MaskFunction masks() {
         return masks;
+    }
+
+    Connection root() {
+        return root;
     }
 
     Connection connect() {

@@ -23,6 +23,10 @@ final class Instances {
 
     private static final int MAX_IDLE = 16;
 
+    /** Of all idle ones together. Beyond that, those that have some are shut down. */
+    private static final int MAX_IDLE_THREADS =
+            Math.max(32, 3 * Runtime.getRuntime().availableProcessors());
+
     private static final ThreadPoolExecutor BACKGROUND = background();
     private static final AtomicBoolean HAS_USED_ONE_UP = new AtomicBoolean();
 
@@ -33,8 +37,8 @@ final class Instances {
 
     /** For short work that opens no file. Waking further threads would double its time. */
     static Instance any(SqlOptions options) {
-        SqlOptions oneThread = new SqlOptions(1, options.memoryMib(), options.mostListedFiles());
-        return takeIdle(oneThread, any -> true).orElseGet(() -> new Instance(oneThread));
+        SqlOptions noFiles = new SqlOptions(1, options.memoryMib(), 0);
+        return takeIdle(noFiles, any -> any.threads() == 1).orElseGet(() -> new Instance(noFiles));
     }
 
     static Instance unconfined(SqlOptions options) {
@@ -58,6 +62,13 @@ final class Instances {
             while (IDLE.size() > MAX_IDLE || (IDLE.size() > 1 && IDLE.getLast().isOld())) {
                 surplus.add(IDLE.removeLast());
             }
+            int threads = 0;
+            for (Instance idle : List.copyOf(IDLE)) {
+                threads += idle.threads() - 1;
+                if (threads > MAX_IDLE_THREADS && idle.threads() > 1 && IDLE.remove(idle)) {
+                    surplus.add(idle);
+                }
+            }
         }
         surplus.forEach(Instances::shutDown);
     }
@@ -78,11 +89,16 @@ final class Instances {
     private static Optional<Instance> takeIdle(SqlOptions options, Predicate<Instance> suits) {
         synchronized (IDLE) {
             Optional<Instance> found = IDLE.stream()
-                    .filter(idle -> idle.options().equals(options) && suits.test(idle) && idle.canSpill())
+                    .filter(idle -> hasRoomOf(idle.options(), options) && suits.test(idle) && idle.canSpill())
                     .findFirst();
             found.ifPresent(IDLE::remove);
             return found;
         }
+    }
+
+    /** Each query sets its own threads. */
+    private static boolean hasRoomOf(SqlOptions some, SqlOptions wanted) {
+        return some.memoryMib() == wanted.memoryMib() && some.mostListedFiles() == wanted.mostListedFiles();
     }
 
     private static boolean tryInBackground(Runnable task) {

@@ -2,6 +2,7 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Table;
 import java.util.List;
 
 /**
@@ -11,4 +12,8 @@ import java.util.List;
  * @param mayStopEarly whether it is likely to read only the first few rows, as under a bare LIMIT
  * @param testedForNull the columns that {@link NullTests} must shield
  */
-record Need(TableScan scan, boolean mayStopEarly, List<Column> testedForNull) {}
+record Need(TableScan scan, boolean mayStopEarly, List<Column> testedForNull) {
+    static Need ofACount(Table table) {
+        return new Need(TableScan.of(table).select(List.of()), false, List.of());
+    }
+}

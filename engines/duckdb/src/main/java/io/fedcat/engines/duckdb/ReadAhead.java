@@ -74,6 +74,10 @@ final class ReadAhead {
         return pass;
     }
 
+    boolean hasStarted(Split split) {
+        return started.containsKey(split);
+    }
+
     /** The same as {@code wanted.batches}. */
     private BatchReader read(TableScan wanted, Split split) {
         CompletableFuture<BatchReader> reading =

@@ -1,6 +1,8 @@
 package io.fedcat.engines.duckdb;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.table.Table;
@@ -28,10 +30,22 @@ import org.jspecify.annotations.Nullable;
  * way to see a second version, or anything that another query left behind.
  */
 public final class SqlEngine {
+    /** Two of DuckDB's row groups, which are what it divides among its threads. */
+    private static final long MOST_ROWS_FOR_ONE_THREAD = 250_000;
+
+    private static final long MOST_CHARACTERS_KEPT = 16 << 10;
+
     private final Stores stores;
     private final SqlOptions options;
     private final @Nullable Sandbox sandbox;
     private final boolean forAWriter;
+
+    /** A driver sends a text several times for one run, and a dashboard again and again. A tree takes a hundred times its text's memory. */
+    private final Cache<String, ParsedQuery> parsed = Caffeine.newBuilder()
+            .maximumWeight(MOST_CHARACTERS_KEPT)
+            .<String, ParsedQuery>weigher((sql, query) -> sql.length())
+            .executor(Runnable::run)
+            .build();
 
     public SqlEngine(Stores stores) {
         this(stores, SqlOptions.forThisMachine());
@@ -106,6 +120,12 @@ public final class SqlEngine {
                 database.close();
                 return plan(query, tables, earlier.get(), phases, bet);
             }
+            if (!isSmall(query, views)) {
+                database.useThreads(options.threads());
+            } else if (!query.isPlainCount()) {
+                // A count is small whatever its table, whose other queries would have to start the threads again.
+                database.useThreads(1);
+            }
             if (!defined.binds()) {
                 database.requireBinding(query.text());
             }
@@ -125,6 +145,17 @@ public final class SqlEngine {
             database.close();
             throw e;
         }
+    }
+
+    /** Whether waking further threads would cost more than they could save. */
+    private static boolean isSmall(ParsedQuery query, List<TableView> views) {
+        return Trees.nodesOfType(query.tree(), "TABLE_FUNCTION").isEmpty()
+                && !NamedFiles.mayBeRead(query.tree())
+                && !views.isEmpty()
+                && views.stream()
+                                .mapToDouble(view -> view.rowsAtHand(query.isPlainCount()))
+                                .sum()
+                        <= MOST_ROWS_FOR_ONE_THREAD;
     }
 
     /** Finds a query's columns and parameters under the schemas of a cut. It opens no store, and throws as {@link #query} does. */
@@ -166,23 +197,32 @@ public final class SqlEngine {
      * @param constants a SQL expression for each parameter, in order
      */
     public String withParameters(String sql, List<String> constants) {
-        try (Database database = new Database(Instances.any(options))) {
+        try (Database database = Database.forParsing(options)) {
             return Placeholders.fill(parse(database, sql), constants);
         }
     }
 
     /** A query in which no {@code alias.*} of this table, of its outermost FROM, stands for these columns. */
     public String hidingFromStars(String sql, String alias, Collection<String> columns) {
-        try (Database database = new Database(Instances.any(options))) {
+        try (Database database = Database.forParsing(options)) {
             return Stars.excluding(parse(database, sql), alias, columns);
         }
     }
 
     /** The text of a query in which this namespace stands before each table that had none. It checks nothing but the syntax. */
     public String inNamespace(String sql, String namespace) {
-        try (Database database = new Database(Instances.any(options))) {
+        try (Database database = Database.forParsing(options)) {
             return PlainNames.qualify(ParsedQuery.parse(database, sql), namespace);
         }
+    }
+
+    /** The text of a query with constants in the place of each view of the {@link InformationSchema}, as that takes them. */
+    public String withInformationSchema(String sql, Function<InformationSchema, String> rows) {
+        ParsedQuery query;
+        try (Database database = Database.forParsing(options)) {
+            query = parse(database, sql);
+        }
+        return InformationSchema.expand(query, rows);
     }
 
     /** The catalog's tables that a query names. */
@@ -198,7 +238,7 @@ public final class SqlEngine {
      */
     public void requireStatement(String sql, List<String> constants, TableName target, CutSource cuts) {
         ParsedQuery trial;
-        try (Database database = new Database(Instances.any(options))) {
+        try (Database database = Database.forParsing(options)) {
             trial = ParsedQuery.parse(database, TrialStatement.asQuery(sql));
             if (!constants.isEmpty()) {
                 trial = ParsedQuery.parse(database, Placeholders.fill(trial, constants));
@@ -224,8 +264,17 @@ public final class SqlEngine {
     }
 
     private ParsedQuery parseWithSchemas(String sql) {
-        try (Database database = new Database(Instances.any(options))) {
-            return parse(database, sql).withSchemas(database);
+        ParsedQuery known = parsed.getIfPresent(sql);
+        if (known != null) {
+            return known;
+        }
+        try (Database database = Database.forParsing(options)) {
+            ParsedQuery query = parse(database, sql).withSchemas(database);
+            // Outside the sandbox, the check also looks at the files that a query names.
+            if (sandbox != null) {
+                parsed.put(sql, query);
+            }
+            return query;
         }
     }
 
@@ -294,12 +343,12 @@ public final class SqlEngine {
         List<Supplier<Cover>> covers =
                 tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
         createSchemas(database, query);
-        TrialPlan trial = TrialPlan.of(database, query, tables);
+        TrialPlan trial = query.isPlainCount() ? null : TrialPlan.of(database, query, tables);
         phases.end("plan");
         List<TableView> views = IntStream.range(0, tables.size())
                 .mapToObj(index -> TableView.of(
                         stores,
-                        trial.needOf(tables.get(index), bet),
+                        trial == null ? Need.ofACount(tables.get(index)) : trial.needOf(tables.get(index), bet),
                         bet,
                         covers.get(index),
                         query.readsRows(),
@@ -309,7 +358,7 @@ public final class SqlEngine {
                 .toList();
         views.forEach(view -> view.createIn(database, query.schemas(), query.isPlainCount()));
         phases.end("views");
-        return new Defined(views, trial.succeeded());
+        return new Defined(views, trial == null || trial.succeeded());
     }
 
     private static void createSchemas(Database database, ParsedQuery query) {

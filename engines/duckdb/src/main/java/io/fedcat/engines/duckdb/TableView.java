@@ -148,6 +148,20 @@ record TableView(
                         .sum();
     }
 
+    /** How many rows DuckDB will read at most. It is infinite if it may have to wait for a store, which threads do side by side. */
+    double rowsAtHand(boolean forCount) {
+        if (!listed.stream().allMatch(ListedFiles::all) || !lanes.stream().allMatch(readers::hasStarted)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return lanes.stream().mapToLong(Split::mostRows).sum()
+                + cached.files().keySet().stream().mapToLong(Split::mostRows).sum()
+                + listed.stream()
+                        .filter(some -> !forCount || !hasExactRows(some))
+                        .flatMap(some -> some.files().stream())
+                        .mapToLong(file -> file.split().file().rows())
+                        .sum();
+    }
+
     /** Nothing vouches for the counts in another writer's manifests. */
     private boolean hasExactRows(ListedFiles some) {
         return !some.source().showsAttachedTable();

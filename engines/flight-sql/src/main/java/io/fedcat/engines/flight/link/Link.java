@@ -1,5 +1,6 @@
 package io.fedcat.engines.flight.link;
 
+import io.fedcat.engines.duckdb.InformationSchema;
 import io.grpc.Status;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -30,11 +31,14 @@ public final class Link {
     /** What {@link #readLength} gives if the call waits for {@link Signal#ALONE}, since what it does next could not be repeated. */
     public static final int ASKS_TO_BE_ALONE = -2;
 
-    /** What {@link #readLength} gives if a {@link CutWish} follows, and the call waits for {@link Signal#CUT}. */
+    /** What {@link #readLength} gives if a {@link CutWish} follows, and the call waits for {@link Signal#ANSWER}. */
     public static final int ASKS_FOR_A_CUT = -3;
 
     /** What {@link #readLength} gives if the call has turned out to be a statement, in a runner that only reads. */
     public static final int ASKS_FOR_THE_CREDENTIAL = -4;
+
+    /** What {@link #readLength} gives if the name of a view of the information schema follows, and the call waits for {@link Signal#ANSWER}. */
+    public static final int ASKS_FOR_A_VIEW = -5;
 
     /** What the server sends. One that comes after its call's ending means nothing. */
     public enum Signal {
@@ -44,7 +48,7 @@ public final class Link {
         ALONE(1),
         STOP(2),
         /** An {@linkplain #readAnswer answer} follows. */
-        CUT(3);
+        ANSWER(3);
 
         private final int code;
 
@@ -117,18 +121,28 @@ public final class Link {
         write(wish.bytes());
     }
 
+    public void askForAView(InformationSchema view) throws IOException {
+        out.writeInt(ASKS_FOR_A_VIEW);
+        out.writeUTF(view.name());
+        out.flush();
+    }
+
+    public InformationSchema readView() throws IOException {
+        return InformationSchema.valueOf(in.readUTF());
+    }
+
     public void askForTheCredential() throws IOException {
         out.writeInt(ASKS_FOR_THE_CREDENTIAL);
         out.flush();
     }
 
-    public void writeCut(byte[] answer) throws IOException {
-        out.writeByte(Signal.CUT.code);
+    public void answer(byte[] answer) throws IOException {
+        out.writeByte(Signal.ANSWER.code);
         write(answer);
     }
 
-    public void refuseCut(Ending why) throws IOException {
-        out.writeByte(Signal.CUT.code);
+    public void refuse(Ending why) throws IOException {
+        out.writeByte(Signal.ANSWER.code);
         write(why);
     }
 
@@ -165,7 +179,7 @@ public final class Link {
     /** The length of the next message, so that its reader can decide whether it has room. */
     public int readLength() throws IOException {
         int length = in.readInt();
-        if (length < ASKS_FOR_THE_CREDENTIAL) {
+        if (length < ASKS_FOR_A_VIEW) {
             throw new IOException("expected the length of a message; found " + length);
         }
         return length;

@@ -6,7 +6,7 @@ import io.fedcat.engines.duckdb.SqlOptions;
  * The threads of a query that begins while the server is crowded. If each had a thread for every core, they would gain nothing, and would
  * starve whatever else runs on the machine, such as the workers on which their own freshness depends.
  *
- * @param options those of such a query. There are only these and the usual ones, since a DuckDB keeps its threads.
+ * @param options those of such a query. There are only these and the usual ones, since changing them takes time.
  * @param fromQueries how many running queries, this one included, make a crowd
  */
 public record ThreadShare(SqlOptions options, int fromQueries) {

@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.listing;
 
 import io.fedcat.client.Blocking;
+import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.model.error.CatalogException;
@@ -45,7 +46,7 @@ final class Listings {
                 .filter(name -> !request.hasTableNameFilterPattern()
                         || isLike(name.name(), request.getTableNameFilterPattern()))
                 .flatMap(name -> request.getIncludeSchema()
-                        ? columnsOf(caller, name).stream()
+                        ? columnsOf(caller.catalog(), name).stream()
                                 .map(columns -> row(
                                         CATALOG, name.namespace(), name.name(), TABLE_TYPE, schemaOf(columns, caller)))
                         : Stream.of(row(CATALOG, name.namespace(), name.name(), TABLE_TYPE)));
@@ -59,7 +60,7 @@ final class Listings {
                 .filter(name -> name.name().equals(request.getTable())
                         && (!request.hasDbSchema() || name.namespace().equals(request.getDbSchema())))
                 .flatMap(name -> {
-                    List<Column> keys = columnsOf(caller, name).orElse(List.of()).stream()
+                    List<Column> keys = columnsOf(caller.catalog(), name).orElse(List.of()).stream()
                             .filter(Column::key)
                             .toList();
                     return keys.stream()
@@ -109,10 +110,10 @@ final class Listings {
     }
 
     /** Empty if the table was dropped, or its grant removed, since it was listed. */
-    private static Optional<List<Column>> columnsOf(Asker caller, TableName name) {
+    static Optional<List<Column>> columnsOf(FedcatClient catalog, TableName name) {
         try {
             return Optional.of(
-                    Blocking.await(caller.catalog().cut(name)).table().schema().columns());
+                    Blocking.await(catalog.cut(name)).table().schema().columns());
         } catch (CatalogException e) {
             if (e.code() == ErrorCode.UNKNOWN_TABLE || e.code() == ErrorCode.FORBIDDEN) {
                 return Optional.empty();

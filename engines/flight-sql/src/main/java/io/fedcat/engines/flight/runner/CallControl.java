@@ -1,5 +1,8 @@
 package io.fedcat.engines.flight.runner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.engines.duckdb.InformationSchema;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.link.CutWish;
 import io.fedcat.engines.flight.link.Link;
@@ -7,6 +10,7 @@ import io.grpc.Context;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.apache.arrow.flight.CallStatus;
 
 /**
@@ -23,7 +27,7 @@ final class CallControl {
     private final Link link;
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private final CompletableFuture<Boolean> alone = new CompletableFuture<>();
-    private volatile CompletableFuture<byte[]> cut = new CompletableFuture<>();
+    private volatile CompletableFuture<byte[]> answer = new CompletableFuture<>();
 
     CallControl(Link link) {
         this.link = link;
@@ -39,14 +43,32 @@ final class CallControl {
         }
     }
 
-    CompletableFuture<byte[]> askForACut(CutWish wish) {
+    byte[] askForACut(CutWish wish) {
+        return awaitAnswer(() -> link.askForACut(wish));
+    }
+
+    /** Its rows, as JSON. */
+    String askForAView(InformationSchema view) {
+        return new String(awaitAnswer(() -> link.askForAView(view)), UTF_8);
+    }
+
+    private byte[] awaitAnswer(Question question) {
         CompletableFuture<byte[]> asked = new CompletableFuture<>();
-        cut = asked;
+        answer = asked;
         whenStopped(() -> asked.completeExceptionally(cancelled()));
         if (!asked.isDone()) {
-            ask(() -> link.askForACut(wish));
+            ask(question);
         }
-        return asked;
+        return await(asked);
+    }
+
+    /** It throws a refusal as it is. */
+    static byte[] await(CompletableFuture<byte[]> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException refusal ? refusal : e;
+        }
     }
 
     /** Has the call repeated in a runner that may hold its credential, and returns what ends it here. */
@@ -62,11 +84,11 @@ final class CallControl {
 
     /** It reads what follows the signal. */
     void receive(Link.Signal signal) throws IOException {
-        if (signal == Link.Signal.CUT) {
+        if (signal == Link.Signal.ANSWER) {
             try {
-                cut.complete(link.readAnswer());
+                answer.complete(link.readAnswer());
             } catch (RuntimeException refusal) {
-                cut.completeExceptionally(refusal);
+                answer.completeExceptionally(refusal);
             }
             return;
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.engines.duckdb.CopyExpiry;
 import io.fedcat.engines.duckdb.Description;
+import io.fedcat.engines.duckdb.InformationSchema;
 import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
@@ -29,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.CallStatus;
@@ -167,7 +169,7 @@ final class Queries {
             ShowTables.requireNewest(caller.version());
             return engineOf(caller).describe(ShowTables.queryOf(Stream.empty()), cutsOf(caller));
         }
-        return engineOf(caller).describe(sql, cutsOf(caller));
+        return engineOf(caller).describe(withEmptyViews(caller, sql), cutsOf(caller));
     }
 
     String withParameters(Caller caller, String template, List<String> constants) {
@@ -187,7 +189,8 @@ final class Queries {
         // Only a ticket that a client has made itself can lack a namespace.
         String sql = statement.columns() == null ? qualified(caller, statement.sql()) : statement.sql();
         requireShort(sql);
-        try (QueryResult rows = engineOf(caller).query(sql, cutsOf(caller))) {
+        try (QueryResult rows =
+                engineOf(caller).query(withViews(caller, sql, caller.control()::askForAView), cutsOf(caller))) {
             caller.control().whenStopped(rows::cancel);
             // Once the query runs, its columns cost nothing. A client that was told them must get them at once, or it
             // could not cancel.
@@ -254,7 +257,15 @@ final class Queries {
 
     private Description describeAt(Caller caller, String template, Cut cut) {
         requireShort(template);
-        return engineOf(caller).describe(template, CutSource.of(cut));
+        return engineOf(caller).describe(withEmptyViews(caller, template), CutSource.of(cut));
+    }
+
+    private String withEmptyViews(Caller caller, String sql) {
+        return withViews(caller, sql, view -> "[]");
+    }
+
+    private String withViews(Caller caller, String sql, Function<InformationSchema, String> rows) {
+        return InformationSchema.mayBeNamedIn(sql) ? engineOf(caller).withInformationSchema(sql, rows) : sql;
     }
 
     private static void requireShort(String sql) {

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -43,20 +42,15 @@ final class ServedCuts {
 
     /** For work that outlasts the call that began it. */
     CutSource newest() {
-        return names -> take(names, wish -> CompletableFuture.supplyAsync(() -> ask(wish), asker));
+        return names -> take(names, wish -> CallControl.await(CompletableFuture.supplyAsync(() -> ask(wish), asker)));
     }
 
-    private HeldCut take(List<TableName> names, Function<CutWish, CompletableFuture<byte[]>> ask) {
+    private HeldCut take(List<TableName> names, Function<CutWish, byte[]> ask) {
         List<Table> bases = Limits.some("tables", names, Limits.TABLES_PER_CUT).stream()
                 .map(name -> requireNonNullElse(held.getIfPresent(name), TableDelta.blank(name)))
                 .toList();
-        byte[] answer;
-        try {
-            answer = ask.apply(new CutWish(bases.stream().map(CutWish.Held::of).toList()))
-                    .join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException refusal ? refusal : e;
-        }
+        byte[] answer =
+                ask.apply(new CutWish(bases.stream().map(CutWish.Held::of).toList()));
         Cut cut = CutWish.cutIn(answer, bases);
         cut.tables().forEach(table -> held.put(table.name(), table));
         return CutSource.of(cut).take(names);

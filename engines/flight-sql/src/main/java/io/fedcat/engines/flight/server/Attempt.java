@@ -1,10 +1,12 @@
 package io.fedcat.engines.flight.server;
 
+import io.fedcat.engines.duckdb.InformationSchema;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.link.CutWish;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
+import io.fedcat.engines.flight.listing.ListedView;
 import io.fedcat.model.table.Cut;
 import io.grpc.Status;
 import java.io.IOException;
@@ -207,7 +209,11 @@ final class Attempt {
         boolean columnsAreNext = request.is(Gateway.DO_GET);
         for (int length = link.readLength(); length != Link.NO_MORE; length = link.readLength()) {
             if (length == Link.ASKS_FOR_A_CUT) {
-                passCut(link, CutWish.readFrom(link, link.readLength()));
+                CutWish wish = CutWish.readFrom(link, link.readLength());
+                answer(link, () -> cutFor(wish));
+            } else if (length == Link.ASKS_FOR_A_VIEW) {
+                InformationSchema view = link.readView();
+                answer(link, () -> rowsOf(view));
             } else if (length == Link.ASKS_FOR_THE_CREDENTIAL) {
                 abandon(Again.WITH_THE_CREDENTIAL);
             } else if (length == Link.ASKS_TO_BE_ALONE) {
@@ -227,23 +233,37 @@ final class Attempt {
     }
 
     /** The catalog is asked first, so that a table without a grant gets its refusal, and starts no runner. */
-    private void passCut(Link link, CutWish wish) throws IOException, InterruptedException {
-        byte[] answer;
+    private Optional<byte[]> cutFor(CutWish wish) {
+        Cut cut = client.cuts.take(wish.names());
+        return Optional.of(seat.runner.clearance())
+                .filter(its -> its.covers(wish.names()))
+                .map(its -> its.pass(wish, cut));
+    }
+
+    private Optional<byte[]> rowsOf(InformationSchema view) {
+        ListedView listed = client.cuts.list(view);
+        return Optional.of(seat.runner.clearance())
+                .filter(its -> its.covers(listed.tables()))
+                .map(its -> its.pass(listed));
+    }
+
+    /** @param fetch gives nothing if that lies outside the runner's label */
+    private void answer(Link link, Errand<Optional<byte[]>> fetch) throws IOException, InterruptedException {
+        Optional<byte[]> answer;
         try {
-            Cut cut = away(() -> client.cuts.take(wish.names()));
-            if (!seat.runner.clearance().covers(wish.names())) {
-                abandon(Again.UNDER_ANOTHER_LABEL);
-                return;
-            }
-            answer = seat.runner.clearance().pass(wish, cut);
+            answer = away(fetch);
         } catch (RuntimeException refusal) {
             holdSignals();
-            link.refuseCut(Ending.of(refusal));
+            link.refuse(Ending.of(refusal));
             allowSignals(link);
             return;
         }
+        if (answer.isEmpty()) {
+            abandon(Again.UNDER_ANOTHER_LABEL);
+            return;
+        }
         holdSignals();
-        link.writeCut(answer);
+        link.answer(answer.get());
         allowSignals(link);
     }
 

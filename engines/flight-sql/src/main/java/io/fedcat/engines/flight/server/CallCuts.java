@@ -1,7 +1,10 @@
 package io.fedcat.engines.flight.server;
 
+import io.fedcat.engines.duckdb.InformationSchema;
+import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Request;
+import io.fedcat.engines.flight.listing.ListedView;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.error.CatalogException;
@@ -31,6 +34,7 @@ final class CallCuts implements AutoCloseable {
     private final boolean isChecked;
     private @Nullable HeldCut held;
     private boolean isPromised;
+    private boolean listsAll;
     private volatile List<TableName> tables = List.of();
     private volatile long allowedAtNanos;
     private volatile long askedAtNanos;
@@ -57,6 +61,17 @@ final class CallCuts implements AutoCloseable {
         tables = names;
         allowedAtNanos = began;
         return taken.cut();
+    }
+
+    ListedView list(InformationSchema view) {
+        ShowTables.requireNewest(version);
+        listsAll = true;
+        return ListedView.of(view, caller.catalog());
+    }
+
+    /** Whether it tells of all the tables that its caller may read. */
+    boolean listsAll() {
+        return listsAll;
     }
 
     /** Those of its last cut. */

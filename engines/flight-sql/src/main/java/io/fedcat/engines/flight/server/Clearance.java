@@ -4,6 +4,7 @@ import io.fedcat.client.Blocking;
 import io.fedcat.engines.flight.link.CutWish;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Link;
+import io.fedcat.engines.flight.listing.ListedView;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Cut;
@@ -71,7 +72,7 @@ final class Clearance {
         return locations.contains(location);
     }
 
-    /** The only way by which a table gets into a runner that has no credential. */
+    /** These two are the only ways by which a table gets into a runner that has no credential. */
     byte[] pass(CutWish wish, Cut cut) {
         requireCovered(cut.tables().stream().map(Table::name).toList());
         for (Table table : cut.tables()) {
@@ -80,6 +81,11 @@ final class Clearance {
             LOG.debug("The runner {} gets the table {}", pid, table.name());
         }
         return wish.answer(cut);
+    }
+
+    byte[] pass(ListedView view) {
+        requireCovered(view.tables());
+        return view.json();
     }
 
     /** Answers what the runner asks between calls, to fetch new files ahead and to delete its copies of old ones, until it ends. */

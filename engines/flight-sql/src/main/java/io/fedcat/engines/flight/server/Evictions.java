@@ -22,7 +22,7 @@ final class Evictions {
     private static final Duration MAX_IDLE = Duration.ofMinutes(10);
 
     /** Only so many runners stay for longer than a pause. */
-    private static final int MOST_DORMANT = 8;
+    private static final int MOST_DORMANT = 6;
 
     private static final Duration PAUSE = Duration.ofMinutes(1);
 

@@ -118,11 +118,13 @@ final class Member {
         return seats.stream().anyMatch(seat -> seat.isAlone);
     }
 
-    /** Whether it lacks room only because it is new, so that starting another would help nobody. */
+    /** Whether it lacks room only because it is new or the machine is overloaded, so that starting another would help nobody. */
     boolean isWorthWaitingFor(boolean alone) {
-        Duration age = Duration.ofNanos(System.nanoTime() - startedAtNanos);
-        boolean isSoonFree = seats.stream().noneMatch(seat -> seat.isOlderThan(isWarm ? LEAST_LONG : FIRST_CALL));
-        return age.compareTo(WARMING_UP) < 0 && (isSoonFree || !(alone || isHeldAlone()));
+        boolean isNew = System.nanoTime() - startedAtNanos < WARMING_UP.toNanos();
+        if (alone || isHeldAlone()) {
+            return isNew && seats.stream().noneMatch(seat -> seat.isOlderThan(isWarm ? LEAST_LONG : FIRST_CALL));
+        }
+        return isNew || (longAfter.compareTo(LEAST_LONG) > 0 && seats.stream().anyMatch(seat -> seat.isQuick));
     }
 
     /** Whether it is likely to have their stores open, and their files checked. */

@@ -115,8 +115,7 @@ final class Relay {
         boolean writes = RawMessages.concernsAChange(request);
         boolean alone = false;
         for (int attempts = 0; attempts < MOST_ATTEMPTS; attempts++) {
-            Need need =
-                    needOf(cuts.tables().isEmpty() ? guessed : cuts.tables(), writes, attempts < MOST_SHARED_ATTEMPTS);
+            Need need = needOf(guessed, cuts, writes, attempts < MOST_SHARED_ATTEMPTS);
             Attempt.Outcome outcome = attempt(
                     client, need, writes ? request.with(Request.CREDENTIAL, caller.credential()) : request, alone);
             if (outcome instanceof Attempt.Ended ended) {
@@ -135,13 +134,16 @@ final class Relay {
         throw new IOException("the query had to start over %s times. Run it again".formatted(MOST_ATTEMPTS));
     }
 
-    private Need needOf(List<TableName> tables, boolean writes, boolean mayShare) {
+    private Need needOf(List<TableName> guessed, CallCuts cuts, boolean writes, boolean mayShare) {
         if (caller.credential().isEmpty()) {
             return Need.shared(caller.principal(), Scopes.ALL, List.of());
         }
         return caller.readable()
                 .filter(known -> mayShare && !writes && !runners.isOnProbation(caller.principal()))
-                .map(readable -> Need.shared(caller.principal(), readable, tables))
+                .map(readable -> cuts.listsAll()
+                        ? new Need(caller.principal(), "", readable, readable)
+                        : Need.shared(
+                                caller.principal(), readable, cuts.tables().isEmpty() ? guessed : cuts.tables()))
                 .orElseGet(() -> Need.ofOneCredential(caller.principal(), caller.credential(), writes));
     }
 

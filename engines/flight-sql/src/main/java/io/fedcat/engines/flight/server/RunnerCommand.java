@@ -123,6 +123,8 @@ record RunnerCommand(
                 "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
                 "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:MaxNewSize=96m",
+                // Many runners are seldom used, and would keep the heap of their first queries.
+                "-XX:G1PeriodicGCInterval=20000",
                 "-XX:MinHeapFreeRatio=20",
                 "-XX:MaxHeapFreeRatio=50",
                 // Only loops over rows repay the optimising compiler.

@@ -14,9 +14,6 @@ record Scopes(Set<String> texts) {
     static final Scopes ALL = new Scopes(Set.of(Scope.ALL.text()));
     static final Scopes NONE = new Scopes(Set.of());
 
-    /** A namespace counts as so many tables, and all as so many namespaces. */
-    private static final long FAN_OUT = 1L << 20;
-
     Scopes {
         Set<String> given = texts;
         texts = given.stream()
@@ -57,12 +54,14 @@ record Scopes(Set<String> texts) {
                 .toList());
     }
 
-    /** It is larger for scopes that cover these and more. */
+    /** It is larger for scopes that reach into more namespaces. */
     long width() {
-        return texts.stream()
-                .mapToLong(
-                        scope -> scope.contains(".") ? 1 : scope.equals(Scope.ALL.text()) ? FAN_OUT * FAN_OUT : FAN_OUT)
-                .sum();
+        return equals(ALL)
+                ? Long.MAX_VALUE
+                : texts.stream()
+                        .map(scope -> scope.replaceFirst("\\..*", ""))
+                        .distinct()
+                        .count();
     }
 
     @Override
