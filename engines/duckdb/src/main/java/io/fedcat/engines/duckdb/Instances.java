@@ -21,9 +21,9 @@ final class Instances {
     /** If more than this many tasks wait, callers do their own. */
     private static final int MAX_WAITING = 4;
 
-    private static final int MAX_IDLE = 16;
+    private static final int MAX_IDLE = 32;
 
-    /** Of all idle ones together. Beyond that, those that have some are shut down. */
+    /** Of all idle ones together. Beyond that, one that is given back gives its threads up. */
     private static final int MAX_IDLE_THREADS =
             Math.max(32, 3 * Runtime.getRuntime().availableProcessors());
 
@@ -55,19 +55,15 @@ final class Instances {
     }
 
     static void giveBack(Instance instance) {
+        if (instance.threads() > 1 && idleThreads() + instance.threads() > MAX_IDLE_THREADS) {
+            instance.useThreads(1);
+        }
         List<Instance> surplus = new ArrayList<>();
         synchronized (IDLE) {
             IDLE.addFirst(instance);
             // Those that only a burst needed would keep the footers of all their tables' files.
             while (IDLE.size() > MAX_IDLE || (IDLE.size() > 1 && IDLE.getLast().isOld())) {
                 surplus.add(IDLE.removeLast());
-            }
-            int threads = 0;
-            for (Instance idle : List.copyOf(IDLE)) {
-                threads += idle.threads() - 1;
-                if (threads > MAX_IDLE_THREADS && idle.threads() > 1 && IDLE.remove(idle)) {
-                    surplus.add(idle);
-                }
             }
         }
         surplus.forEach(Instances::shutDown);
@@ -93,6 +89,12 @@ final class Instances {
                     .findFirst();
             found.ifPresent(IDLE::remove);
             return found;
+        }
+    }
+
+    private static int idleThreads() {
+        synchronized (IDLE) {
+            return IDLE.stream().mapToInt(idle -> idle.threads() - 1).sum();
         }
     }
 

@@ -46,6 +46,18 @@ class ReusedDuckDbIT {
     }
 
     @Test
+    void onlyAQueryThatCanUseThreadsGetsThem() {
+        CATALOG.create("t.few").put(FILES, 0, 2, id -> Map.of());
+        SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(3, 300));
+        String threads = "SELECT DISTINCT current_setting('threads')::int FROM t.few";
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(query(engine, threads)).containsExactly(row(1));
+            assertThat(query(engine, threads + ", range(5)")).containsExactly(row(3));
+        }
+    }
+
+    @Test
     void aTrustedQueryLeavesNothingBehind() {
         CATALOG.create("t.earlier").put(LOG, 0, 2, id -> Map.of());
         SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(2, 302));

@@ -17,8 +17,10 @@ import io.fedcat.model.report.ClockReading;
 import io.grpc.Metadata;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -40,12 +42,15 @@ final class Callers implements AutoCloseable {
     private static final int MAX_CREDENTIALS = 4096;
 
     /** A client that shows one credential. It is closed once neither the cache nor any call has it. */
-    private static final class Line implements AutoCloseable {
+    private final class Line implements AutoCloseable {
         final FedcatClient catalog;
+        private final String credential;
         private final AtomicInteger users = new AtomicInteger(1);
 
-        Line(FedcatClient catalog) {
-            this.catalog = catalog;
+        Line(String credential) {
+            this.credential = credential;
+            this.catalog = threads.connect(
+                    options.withCredentials(secured ? options.credentials().showing(credential) : Credentials.NONE));
         }
 
         boolean tryUse() {
@@ -55,6 +60,7 @@ final class Callers implements AutoCloseable {
         @Override
         public void close() {
             if (users.decrementAndGet() == 0) {
+                open.remove(credential, this);
                 catalog.close();
             }
         }
@@ -64,6 +70,9 @@ final class Callers implements AutoCloseable {
     private final ClientOptions options;
     private final boolean secured;
     private final Cache<String, Line> byCredential;
+
+    /** Also those that are not accepted yet, so that a dashboard's first calls open one connection between them. */
+    private final Map<String, Line> open = new ConcurrentHashMap<>();
 
     Callers(ClientOptions options, boolean secured) {
         this.options = options;
@@ -124,11 +133,8 @@ final class Callers implements AutoCloseable {
     }
 
     private Line lineOf(String credential) {
-        Line known = byCredential.getIfPresent(credential);
-        return known != null && known.tryUse()
-                ? known
-                : new Line(threads.connect(options.withCredentials(
-                        secured ? options.credentials().showing(credential) : Credentials.NONE)));
+        return open.compute(
+                credential, (same, known) -> known != null && known.tryUse() ? known : new Line(credential));
     }
 
     private static void requireCatalog(FedcatClient catalog, @Nullable String meant) {

@@ -91,10 +91,8 @@ final class Relay {
             attempt = working;
         }
         CallCuts cuts = checked;
-        if (attempt != null) {
+        if (attempt != null && cuts != null && !stopped) {
             attempt.review();
-        }
-        if (cuts != null && !stopped) {
             cuts.checkIfDue(this::stop);
         }
     }
@@ -174,6 +172,9 @@ final class Relay {
             }
             return outcome;
         } finally {
+            synchronized (this) {
+                working = null;
+            }
             runners.leave(seat, spoilt);
         }
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * process compiles the code, follows those tables and checks their files for all of them.
  */
 final class Runners implements AutoCloseable {
-    private static final long LOOK_AGAIN_MS = 50;
+    private static final long LOOK_AGAIN_MS = 250;
 
     /** Each has a thread. */
     private static final int MOST_WAITING = 2048;
@@ -34,6 +34,9 @@ final class Runners implements AutoCloseable {
 
     /** How long a call waits for a runner that fits it, before another is started. */
     private static final Duration PATIENCE = Duration.ofMillis(250);
+
+    /** A call that needs a runner to itself lets others have the spare ones for this long. */
+    private static final Duration YIELDS_FOR = Duration.ofSeconds(5);
 
     /** A principal whose call has cost a runner gets no shared one for this long. */
     private static final Duration PROBATION = Duration.ofMinutes(10);
@@ -214,7 +217,10 @@ final class Runners implements AutoCloseable {
         }
         Waiter waiter = new Waiter(need, lane, spares.failures());
         waiting.add(waiter);
-        dispatch();
+        // Whatever came free has been given out, so it overtakes nobody.
+        if (!closed && !serve(waiter) && waiter.lacksARunner && spares.hasOneReady()) {
+            dispatch();
+        }
         return waiter;
     }
 
@@ -224,11 +230,25 @@ final class Runners implements AutoCloseable {
         member.vacate(seat);
         member.isRetired |= spoilt;
         calls.decrementAndGet();
+        boolean lackedSlots = quickCalls >= limits.quickSlots();
         freeQuickSlot(seat);
         boolean ends = member.isIdle() && member.isRetired && members.remove(member);
         notifyAll();
-        dispatch();
+        if (lackedSlots || member.isRetired) {
+            dispatch();
+        } else {
+            refill(member);
+        }
         return ends;
+    }
+
+    /** With a long line, looking for a runner for each of its calls whenever one ends would take all of a core. */
+    private void refill(Member member) {
+        for (Waiter waiter : List.copyOf(waiting)) {
+            if (waiter.need.fits(member.label) && !serve(waiter) && waiter.lane != Lane.ALONE) {
+                return;
+            }
+        }
     }
 
     private void freeQuickSlot(Seat seat) {
@@ -251,6 +271,8 @@ final class Runners implements AutoCloseable {
                 lacking.add(waiter);
             }
         }
+        // One runner serves all the short calls that wait for it.
+        lacking.sort(Comparator.comparing(waiter -> waiter.lane == Lane.ALONE && !waiter.hasWaited(YIELDS_FOR)));
         Set<Scopes> unserved = new HashSet<>();
         long startedBefore = started;
         for (Waiter waiter : lacking) {

@@ -21,7 +21,8 @@ import java.net.InetSocketAddress;
 final class StrangerLimiter extends ChannelInboundHandlerAdapter implements AutoCloseable {
     private final Strangers strangers = new Strangers();
     private final EventLoopGroup accepting = loops(1, "sql-accept");
-    private final EventLoopGroup serving = loops(Runtime.getRuntime().availableProcessors(), "sql-network");
+    private final EventLoopGroup serving =
+            loops(Math.min(8, Runtime.getRuntime().availableProcessors()), "sql-network");
 
     /** gRPC shows its listening channel only to a factory, and takes a factory only with event loops to suit. */
     void addTo(NettyServerBuilder grpc) {
