@@ -31,6 +31,9 @@ final class Database implements AutoCloseable {
             Pattern.compile("No files found that match the pattern \"(.*)\"|Cannot open file \"(.*)\": No such file");
     private static final Pattern UNKNOWN_TABLE =
             Pattern.compile("^Catalog Error: Table with name \"?(.+?)\"? does not exist");
+    /** A query that was run again for its error is quoted as its author wrote it, with the mark below moved to suit. */
+    private static final Pattern REPEATED = Pattern.compile("(LINE 1: )EXPLAIN ANALYZE (.*\\n) {16}");
+
     private static final String LOST_MESSAGE = "Invalid result set";
 
     private final Instance instance;
@@ -212,11 +215,16 @@ final class Database implements AutoCloseable {
         if (failure != null) {
             return failure;
         }
-        String message = String.valueOf(error.getMessage());
+        String message = REPEATED.matcher(String.valueOf(error.getMessage())).replaceFirst("$1$2");
         Matcher missing = MISSING_FILE.matcher(message);
         if (missing.find()) {
             return new MissingDataException(
                     "expected the file %s; found none".formatted(missing.group(missing.group(1) == null ? 2 : 1)));
+        }
+        if (hasLost(error)) {
+            return new QueryException(
+                    "DuckDB could not give the result, and did not say why. A row may be too large for the query's memory",
+                    error);
         }
         Matcher table = UNKNOWN_TABLE.matcher(message);
         // DuckDB would go on to suggest one of its own tables.

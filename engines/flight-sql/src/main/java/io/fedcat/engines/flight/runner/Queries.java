@@ -1,7 +1,5 @@
 package io.fedcat.engines.flight.runner;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fedcat.engines.duckdb.CopyExpiry;
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.InformationSchema;
@@ -78,9 +76,11 @@ final class Queries {
     }
 
     private CutSource cutsOf(Caller caller) {
-        retention = Duration.ofMillis(
-                Long.parseLong(requireNonNull(caller.request().headers().get(Request.RETENTION_MS))));
-        expiry.startOnce(() -> retention, newest());
+        String retentionMs = caller.request().headers().get(Request.RETENTION_MS);
+        if (retentionMs != null) {
+            retention = Duration.ofMillis(Long.parseLong(retentionMs));
+            expiry.startOnce(() -> retention, newest());
+        }
         Caller.Writer writer = caller.writer();
         return writer == null
                 ? admitting(cuts.of(caller.control()), null)

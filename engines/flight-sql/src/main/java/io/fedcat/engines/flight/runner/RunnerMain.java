@@ -9,14 +9,15 @@ import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.Sandbox;
 import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Heartbeat;
 import io.fedcat.engines.flight.link.InnerCall;
+import io.fedcat.engines.flight.link.JavaClient;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
-import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.ProcessDefaults;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.StoreSettings;
@@ -37,6 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -79,7 +81,7 @@ public final class RunnerMain {
             ExecutorService threads = EngineThreads.newPool("sql-call");
 
             threads.execute(orEnd(directory, () -> {
-                ServerServiceDefinition flight = start(setup, settings, cuts, threads);
+                ServerServiceDefinition flight = start(setup, settings, cuts, links.get(0), threads);
                 Callers callers = new Callers(setup);
                 HeapTrimmer heap = new HeapTrimmer();
                 links.forEach(link -> threads.execute(orEnd(
@@ -174,7 +176,8 @@ public final class RunnerMain {
     }
 
     private static ServerServiceDefinition start(
-            Setup setup, GrantedSettings settings, ServedCuts cuts, ExecutorService threads) throws IOException {
+            Setup setup, GrantedSettings settings, ServedCuts cuts, Link any, ExecutorService threads)
+            throws IOException {
         // Each of these takes a good part of a second, mostly to unpack or to load code.
 
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
@@ -183,7 +186,7 @@ public final class RunnerMain {
                 new Stores(StoreSettings.following(settings).confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
-        CompletableFuture<Void> warm = libraries.thenRunAsync(() -> warmUp(engine), threads);
+
         BufferAllocator results = ArrowMemory.newAllocator();
         QueryProducer producer = new QueryProducer(
                 new Queries(
@@ -197,7 +200,8 @@ public final class RunnerMain {
                 results);
         ServerServiceDefinition flight = InnerCall.serviceOf(producer, Caller.KEY, Caller.class, threads);
         new CopySharing(setup.copies()).join();
-        warm.join();
+        libraries.join();
+        warmUp(flight, any);
         fileStores.join();
         return flight;
     }
@@ -217,10 +221,19 @@ public final class RunnerMain {
         }
     }
 
-    private static void warmUp(SqlEngine engine) {
-        CutSource none = tables -> {
-            throw new IllegalStateException("The query names no table");
-        };
-        engine.query("SELECT now()", none).toList();
+    /** A whole call, since reading a ticket and writing a result load as much code as the engine does. It names no table, so nothing crosses the link. */
+    private static void warmUp(ServerServiceDefinition flight, Link link) {
+        Request request = new Request(
+                flight.getServiceDescriptor().getName() + "/DoGet",
+                Map.of(),
+                List.of(Statement.plain("SELECT now(), 'a', sum(1)")
+                        .ticket(null, false)
+                        .serialize()
+                        .array()));
+        Caller nobody = new Caller(request, null, JavaClient.of(request), new CallControl(link));
+        Ending ending = InnerCall.serve(flight, request, () -> nobody, message -> {});
+        if (!ending.isOk()) {
+            throw ending.asException();
+        }
     }
 }
