@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,7 +67,7 @@ final class Run {
     private final Window afterKill;
     private final Queue<Reading> readings = new ConcurrentLinkedQueue<>();
     private final Set<Long> runnersSeen = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger arrived = new AtomicInteger(1);
+    private final AtomicInteger arrived = new AtomicInteger();
     private volatile long beganNanos;
 
     Run(Testbed testbed, AnalystsBenchmark options) throws IOException {
@@ -94,7 +93,7 @@ final class Run {
             testbed.say("warming up");
             keepTablesFresh(crew);
             watch(crew);
-            logIn(crew, firm.analysts, warmUp.seconds() / 2, number -> arrived.accumulateAndGet(number + 1, Math::max));
+            logIn(crew, firm.analysts, warmUp.seconds() / 2, arrived::incrementAndGet);
             offerShortQueries(crew);
             awaitStartOf(steady, "offering the steady load");
             awaitStartOf(storm, "adding an export, a heavy query and a storm of logins");
@@ -129,12 +128,12 @@ final class Run {
         });
     }
 
-    private void logIn(Crew crew, List<Firm.Analyst> all, double withinSeconds, IntConsumer afterEach) {
+    private void logIn(Crew crew, List<Firm.Analyst> all, double withinSeconds, Runnable afterEach) {
         crew.offer(FIRST, all.size() / withinSeconds, (number, due) -> {
             if (number < all.size()) {
                 Firm.Analyst analyst = all.get((int) number);
                 connections.ask(FIRST, analyst, Question.count(tableFor(analyst)), true, due);
-                afterEach.accept((int) number);
+                afterEach.run();
             }
         });
     }
@@ -142,7 +141,13 @@ final class Run {
     private void offerShortQueries(Crew crew) {
         Crew.Work ask = (number, due) -> {
             logbook.note(LATENESS, nowMs(), Crew.since(due));
-            askAShortQuery(due);
+            // A quarter of the analysts ask half of the queries. In the warm-up the load rises as they arrive.
+            int asker = (int) (firm.analysts.size() * Math.pow(ThreadLocalRandom.current().nextDouble(), 2));
+            if (asker < arrived.get() || !warmUp.has(nowMs())) {
+                askAShortQuery(firm.analysts.get(asker), due);
+            } else {
+                Thread.sleep(1);
+            }
         };
         if (options.clients == 0) {
             crew.offer(SHORT, options.queriesPerSecond, ask);
@@ -150,10 +155,9 @@ final class Run {
         IntStream.range(0, options.clients).forEach(client -> crew.repeat(SHORT, ask));
     }
 
-    private void askAShortQuery(long dueNanos) {
+    private void askAShortQuery(Firm.Analyst analyst, long dueNanos) {
         RandomGenerator random = ThreadLocalRandom.current();
-        // A quarter of the analysts ask half of the queries.
-        Firm.Analyst analyst = firm.analysts.get((int) (arrived.get() * Math.pow(random.nextDouble(), 2)));
+        
         int chance = random.nextInt(100);
         if (chance < OWN && !firm.desks.isEmpty()) {
             Firm.Desk desk = deskInUse(random.nextInt(options.atOwnTables));
@@ -199,7 +203,7 @@ final class Run {
         Firm.Analyst cruncher = firm.analysts.get(firm.analysts.size() / 2);
         crew.repeat(EXPORT, (number, due) -> connections.ask(EXPORT, exporter, Question.export(busiest), true, due));
         crew.repeat(HEAVY, (number, due) -> connections.ask(HEAVY, cruncher, Question.heavy(busiest), true, due));
-        logIn(crew, firm.latecomers, storm.seconds(), number -> {});
+        logIn(crew, firm.latecomers, storm.seconds(), () -> {});
     }
 
     private Optional<ProcessHandle> busiestRunner() {
