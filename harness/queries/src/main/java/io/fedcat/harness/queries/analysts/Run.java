@@ -142,7 +142,8 @@ final class Run {
         Crew.Work ask = (number, due) -> {
             logbook.note(LATENESS, nowMs(), Crew.since(due));
             // A quarter of the analysts ask half of the queries. In the warm-up the load rises as they arrive.
-            int asker = (int) (firm.analysts.size() * Math.pow(ThreadLocalRandom.current().nextDouble(), 2));
+            int asker = (int)
+                    (firm.analysts.size() * Math.pow(ThreadLocalRandom.current().nextDouble(), 2));
             if (asker < arrived.get() || !warmUp.has(nowMs())) {
                 askAShortQuery(firm.analysts.get(asker), due);
             } else {
@@ -157,7 +158,7 @@ final class Run {
 
     private void askAShortQuery(Firm.Analyst analyst, long dueNanos) {
         RandomGenerator random = ThreadLocalRandom.current();
-        
+
         int chance = random.nextInt(100);
         if (chance < OWN && !firm.desks.isEmpty()) {
             Firm.Desk desk = deskInUse(random.nextInt(options.atOwnTables));
