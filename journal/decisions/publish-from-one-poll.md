@@ -40,7 +40,7 @@ More admin clients would have multiplied the sockets, and raw requests would hav
 - **A look is of a whole topic.** Waking for each broker's answer would triple the commits of a topic on three brokers, and let one lane of a keyed table overtake another.
 - **The marked batch proves the past.** If it has the marked epoch and checksum, all before it is unchanged. So a leader's election costs an idle lane one entry in a fetch, and wakes nobody.
 - **Topics that grew get a `Metadata` entry after the fetch.** A publisher used to count partitions before each publish, since a new one may have older records of a key.
-- **The pace follows the number of busy topics,** from 100 to 300 ms, since each look at one is a commit. A round's records are scaled back to 100 ms before they count as busy, or a third of the rate would write segments.
+- **The pace follows the number of busy topics,** from 100 to 300 ms, since each look at one is a commit. A log counts as busy by its rate, and not by the size of one round. By size, any stall would have given hundreds of tables segments to write, and so prolonged itself (found by reading, after the full workload had collapsed).
 - **Wrong guess: drop a finding that nobody takes within a second.** A pool that was behind then checked each log by itself, which put it further behind. Such a finding is now fetched again.
 - **Wrong guess: a small round costs its commit.** A quarter of the publishers' samples were in Avro's `new GenericData()`, which searches the class path, once for each decoder. It is now made once.
 

@@ -30,6 +30,8 @@ final class Publishing implements AutoCloseable {
     /** A block stays busy for so long after its last large round, and the log is asked for new lanes this often meanwhile. */
     private static final Duration BUSY_FOR = Duration.ofSeconds(2);
 
+    private static final Duration BUSY_ROUND = Duration.ofMillis(250);
+
     /**
      * A larger backlog is published at once, and left to a renderer, since decoding it would hide the newest events for long. A smaller one
      * is not, since every reader would decode it, on the cores that the publisher needs to catch up.
@@ -170,7 +172,7 @@ final class Publishing implements AutoCloseable {
         }
         busy = decodes(table, log, records)
                 && (busy
-                        || (context.segmenting().writes(means.vigil.inUsualRound(records))
+                        || (context.segmenting().writes(means.vigil.inOneRound(records, Publisher.DEFAULT_EVERY))
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
         decoded.expect(records);
@@ -194,7 +196,8 @@ final class Publishing implements AutoCloseable {
         }
         Progress progress = way.publish(table, growth, busy);
         behind = progress.isBehind();
-        if (behind || context.segmenting().writes(Growth.positions(progress.ranges()))) {
+        long records = means.vigil.inOneRound(Growth.positions(progress.ranges()), BUSY_ROUND);
+        if (behind || context.segmenting().writes(records)) {
             largeAtNanos = System.nanoTime();
         }
         if (progress.result() == Result.PUBLISHED && !progress.ranges().isEmpty()) {

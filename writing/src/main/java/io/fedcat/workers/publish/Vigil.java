@@ -23,8 +23,8 @@ final class Vigil {
     /** Another publisher, such as an ingest's, would have to read all of the table's keys. */
     private static final Duration KEYED_CLAIM_KEPT_FOR = Duration.ofMinutes(10);
 
-    /** A watch of many logs looks less often, up to this many usual rounds apart. */
-    private static final int MOST_ROUNDS_APART = 3;
+    /** Records that have gathered for longer still count as those of so many rounds, so that a large burst gets its segments. */
+    private static final int MOST_ROUNDS_APART = 64;
 
     private final WorkerContext context;
     private final String source;
@@ -37,6 +37,7 @@ final class Vigil {
     private boolean isHoldDoubted;
     private boolean isSettled;
     private boolean isKeyed;
+    private boolean hasPublished;
     private long publishedAtNanos = System.nanoTime();
 
     Vigil(WorkerContext context, String source) {
@@ -82,12 +83,13 @@ final class Vigil {
         return store.tailOf(finding, log.lanes());
     }
 
-    /** How many of these records a publisher that polls would have found, so that the watch's pace makes no log look busier. */
-    long inUsualRound(long records) {
-        long roundsApart = (System.nanoTime() - publishedAtNanos) / Publisher.DEFAULT_EVERY.toNanos();
-        return maySleep() && records > 0
-                ? 1 + (records - 1) / Math.max(1, Math.min(MOST_ROUNDS_APART, roundsApart))
-                : records;
+    /**
+     * How many of these records came in one round of this length. Otherwise a pool that is behind would take all its logs for busy, and
+     * their segments would put it further behind.
+     */
+    long inOneRound(long records, Duration round) {
+        long roundsApart = hasPublished ? (System.nanoTime() - publishedAtNanos) / round.toNanos() : MOST_ROUNDS_APART;
+        return watch != null && records > 0 ? 1 + (records - 1) / Math.max(1, Math.min(MOST_ROUNDS_APART, roundsApart)) : records;
     }
 
     /** Whether this round must join the log, even if an earlier one has. */
@@ -116,6 +118,7 @@ final class Vigil {
     }
 
     void notePublished(LaneBounds bounds, long version) {
+        hasPublished = true;
         publishedAtNanos = System.nanoTime();
         if (watch != null) {
             watch.published(bounds, version);

@@ -49,7 +49,7 @@ final class BrokerConnections implements AutoCloseable {
     static final int MAX_RESPONSE_BYTES = 32 << 20;
 
     /** More would only queue in the broker. */
-    private static final int MOST_LINES_TO_A_BROKER = 24;
+    private static final int MOST_LINES_TO_A_BROKER = 16;
 
     private record Lines(Semaphore free, Spares<BrokerLine> idle) {}
 
@@ -248,18 +248,9 @@ final class BrokerConnections implements AutoCloseable {
         byBroker.values().forEach(lines -> lines.idle.close());
     }
 
-    /** A connection that is the caller's to close. */
-    BrokerLine newLine() {
-        return newLine.get();
-    }
-
     /** @throws KafkaException if the broker does not answer */
     AbstractResponse send(Node node, AbstractRequest.Builder<?> request) {
-        Lines lines = byBroker.computeIfAbsent(
-                node,
-                absent -> new Lines(
-                        new Semaphore(MOST_LINES_TO_A_BROKER, true),
-                        new Spares<>(MOST_LINES_TO_A_BROKER, BrokerLine::close)));
+        Lines lines = linesTo(node);
         try {
             if (!lines.free.tryAcquire(BrokerLine.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
                 throw new DisconnectException("no answer to earlier requests from " + node);
@@ -268,22 +259,37 @@ final class BrokerConnections implements AutoCloseable {
             throw new InterruptException(e);
         }
         try {
-            BrokerLine line = Objects.requireNonNullElseGet(lines.idle.take(), newLine);
-            try {
-                AbstractResponse response = line.send(node, request);
-                lines.idle.giveBack(line);
-                return response;
-            } catch (RuntimeException e) {
-                line.close();
-                // After a broker's restart, each of the others would fail a request too.
-                lines.idle.clear();
-                throw e;
-            }
+            return sendAtOnce(node, request);
         } finally {
             lines.free.release();
+        }
+    }
+
+    /** As {@link #send}, for the one caller whose requests must not wait behind all the others'. */
+    AbstractResponse sendAtOnce(Node node, AbstractRequest.Builder<?> request) {
+        Spares<BrokerLine> idle = linesTo(node).idle;
+        BrokerLine line = Objects.requireNonNullElseGet(idle.take(), newLine);
+        try {
+            AbstractResponse response = line.send(node, request);
+            idle.giveBack(line);
+            return response;
+        } catch (RuntimeException e) {
+            line.close();
+            // After a broker's restart, each of the others would fail a request too.
+            idle.clear();
+            throw e;
+        } finally {
             if (closed) {
-                lines.idle.close();
+                idle.close();
             }
         }
+    }
+
+    private Lines linesTo(Node node) {
+        return byBroker.computeIfAbsent(
+                node,
+                absent -> new Lines(
+                        new Semaphore(MOST_LINES_TO_A_BROKER, true),
+                        new Spares<>(MOST_LINES_TO_A_BROKER, BrokerLine::close)));
     }
 }

@@ -289,6 +289,6 @@ final class BrokerPoll {
     }
 
     private AbstractResponse send(AbstractRequest.Builder<?> request) {
-        return clients.withConnections(brokers -> brokers.send(broker, request));
+        return clients.withConnections(brokers -> brokers.sendAtOnce(broker, request));
     }
 }
