@@ -89,7 +89,9 @@ final class Vigil {
      */
     long inOneRound(long records, Duration round) {
         long roundsApart = hasPublished ? (System.nanoTime() - publishedAtNanos) / round.toNanos() : MOST_ROUNDS_APART;
-        return watch != null && records > 0 ? 1 + (records - 1) / Math.max(1, Math.min(MOST_ROUNDS_APART, roundsApart)) : records;
+        return watch != null && records > 0
+                ? 1 + (records - 1) / Math.max(1, Math.min(MOST_ROUNDS_APART, roundsApart))
+                : records;
     }
 
     /** Whether this round must join the log, even if an earlier one has. */
