@@ -43,3 +43,4 @@ The notes on a deleted topic are taken down after an hour or two. A dropped tabl
 The 110,000 logs were names without topics, on one broker.
 
 **Checks.** `MovingBoardsTest` plays seeded histories with kills and freezes at every call to a board. It fails without the forwarding note, and without the copy. It passes without a writer's look after its write, since the next reading or sweep does the same. `SharedBoardsLongIT` has real brokers and logins, and `harness/upgrade/shared-holds` a real pool of 9929a886.
+A restore was tried once from end to end: its keep mark lay on the shared board, moved with `trim=true`, and held the topic until the discard.
