@@ -51,6 +51,10 @@ class SqlAlchemyTest(unittest.TestCase):
         day = sa.func.date_trunc("day", self.events.c.ts)
         self.assertEqual(self.rows(sa.select(day, sa.func.count()).group_by(day).order_by(day))[0], (dt.datetime(2027, 1, 1), 206))
 
+    @unittest.skipIf(sa.__version__.startswith("1."), "it lacks the operator")
+    def test_whole_numbers_are_divided_exactly(self) -> None:
+        self.assertEqual(self.rows(sa.select((self.events.c.id + 2**53) // 1).where(self.events.c.id == 1)), [(2**53 + 1,)])
+
     def test_pandas_reads_and_with_autocommit_appends(self) -> None:
         wanted = pd.DataFrame(rig.EVENTS)
         whole = pd.read_sql_table("events", self.connection).sort_values("id", ignore_index=True)
@@ -63,7 +67,7 @@ class SqlAlchemyTest(unittest.TestCase):
             wanted.to_sql("notes", engine("ed"), if_exists="append", index=False)
         with engine("ed", "/shop?autocommit=true").begin() as editor:
             editor.execute(sa.text("DELETE FROM shop.notes WHERE true"))
-        wanted.to_sql("notes", engine("ed", isolation_level="AUTOCOMMIT"), schema="shop", if_exists="append", index=False)
+        wanted.to_sql("notes", engine("ed", isolation_level="AUTOCOMMIT"), if_exists="append", index=False)
         pd.testing.assert_frame_equal(pd.read_sql("FROM notes ORDER BY id", self.connection), wanted, check_dtype=False)
 
     def test_a_bare_url_takes_the_credential_of_the_environment(self) -> None:

@@ -21,3 +21,5 @@ Date: 2027-01-10. Area: queries. Status: in use.
 conda-forge's Superset 4.1.2 does not start with the newest Flask-Limiter, and its login form fails with the newest WTForms. The test pins the first and sets the session itself, so Superset's login and its pages in a browser are untried.
 
 **Not measured:** the driver's own time for a row or a query.
+
+**What a tester found.** SQLAlchemy wrote `//` as `FLOOR(a / b)`, which rounded 2^53 + 1 through a double. And `to_sql` failed under a URL's namespace, since statements need full names. Both are mended and tested.

@@ -18,3 +18,5 @@ Date: 2027-01-10. Area: stores. Status: fixed. Ids: outside/69.
 
 - To let the inspector catch up within a budget was built first. It still missed records that moved while no pool ran, or in a log that stayed too fast.
 - A second reading by the mover of every record is simpler, but fetches and parses a busy log twice.
+
+**Found after the fix.** Once the 100 named fields were settled, a 101st left no trace. The note now also holds `(others)`. And torture's model of the catalog did not know notes, which only ingests had written.

@@ -46,6 +46,12 @@ class _Statements(compiler.SQLCompiler):  # type: ignore[misc]
         parts = ("LIMIT", select._limit_clause), ("OFFSET", select._offset_clause)
         return "".join(f" {word} {self.process(n, **{**options, 'literal_execute': True})}" for word, n in parts if n is not None)
 
+    def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> str:
+        """DuckDB's `/` would pass whole numbers through a double. Its `//` truncates, as this operator does on PostgreSQL."""
+        if all(isinstance(side.type, types.Integer) for side in (binary.left, binary.right)):
+            return f"{self.process(binary.left, **options)} // {self.process(binary.right, **options)}"
+        return str(super().visit_floordiv_binary(binary, operator, **options))
+
     def visit_regexp_match_op_binary(self, binary: Any, operator: Any, **options: Any) -> str:
         if binary.modifiers.get("flags") is not None:
             raise exc.CompileError("write a regular expression's flags into it, as in (?i)")
@@ -76,6 +82,10 @@ class _Types(compiler.GenericTypeCompiler):  # type: ignore[misc]
 
 
 class _Names(compiler.IdentifierPreparer):  # type: ignore[misc]
+    def schema_for_object(self, named: Any) -> Any:
+        """A statement that changes rows must name each table in full."""
+        return named.schema or (self.dialect.default_schema_name if isinstance(named, sqlalchemy.Table) else None)
+
     def _requires_quotes(self, value: str) -> bool:
         """No list of reserved words can then go stale."""
         return True

@@ -243,6 +243,19 @@ class NewFieldsLongIT extends OnALog {
     }
 
     @Test
+    void fieldsPastTheLimitOfNamesOutlastThoseThatAreNamed() {
+        create(topic, "lanes: 1");
+        List<String> keys = IntStream.range(100, 250).mapToObj(i -> "k" + i).toList();
+        send(json(keys.stream().collect(Collectors.joining("': 1, '", "{'id': 1, '", "': 1}"))));
+        run("publisher @ --once").text();
+        move().text();
+        run("table new-fields @ report --known", String.join(",", keys.subList(0, 100)))
+                .text();
+
+        withAPool(() -> awaitHealth("incomplete", "reads: (others)."));
+    }
+
+    @Test
     void aPatternOfTopicsBecomesTablesWhoseGainedColumnsAreNoDifference() {
         send(avro("id"));
         try (Producer<byte[], byte[]> producer = producer()) {

@@ -9,6 +9,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.Note;
 import io.fedcat.workers.turn.TableClient;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 /** The fields of a log that no column reads, as a note of its table keeps them for whichever pool comes next. */
 public final class NotedFields {
     record Text(List<String> unreadFields) {}
+
+    /** It stands for the fields past the limit, and so outlasts those that are named. */
+    private static final String MORE = "(others)";
 
     private NotedFields() {}
 
@@ -32,6 +36,9 @@ public final class NotedFields {
                     .map(Text::unreadFields)
                     .orElse(List.of());
             SortedSet<String> lacking = lacking(table, log, Stream.concat(noted.stream(), found.stream()));
+            if (Math.max(lacking.size(), found.size()) >= NewFields.MOST_NAMED) {
+                lacking = lacking(table, log, Stream.concat(Stream.of(MORE), lacking.stream()));
+            }
             try {
                 if (lacking.isEmpty() && !noted.isEmpty()) {
                     Note.in(notes, id, context).remove();
@@ -52,6 +59,7 @@ public final class NotedFields {
         return paths.distinct()
                 .filter(path ->
                         log.reportsFields() && use.stillLacks(path) && !use.keepsRestOf(FieldUse.parentOf(path)))
+                .sorted(Comparator.comparing(path -> !path.equals(MORE)))
                 .limit(NewFields.MOST_NAMED)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
