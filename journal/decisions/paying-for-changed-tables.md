@@ -17,7 +17,8 @@ Date: 2027-01-10. Area: catalog. Status: decided.
 | A first page, with 25,000 changed | 160 to 210 ms | 165 to 195 |
 | A first page, with all changed | 530 to 630 ms | 19 to 22 |
 
-A page finds all changes and keeps the first, or goes by the names in order if there are more than about √(page × tables / 2). The third line is just beyond that, and pays for both.
+That version of a page began by finding all changes, and went by the names in order if they were too many. The third line paid for both ways.
+Now a page begins with the names, and turns to the marks once too few have changed. With 10,000 of 110,000 changed, that took it from 57 to 78 ms to 35 to 48. The million was not run again.
 
 The monitor has at most 16,384 arrays in place of 19 million objects. That is counted from the code. In [the Estate on ZGC](g1-on-jdk-25.md), a major cycle left 3.7 to 7.2 GiB in use, where it had left 5.3 to 7.5.
 A node's snapshots there took 0.24 core in place of 0.27, so most of their cost is not the walk. We did not measure the trie and the claims apart.

@@ -27,7 +27,7 @@ class ChangeListingTest {
 
     /** Few changes are found through the trie, and many by going through the names. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 50, 900})
+    @ValueSource(ints = {0, 1, 50, 120, 900})
     void thePagesHaveEachChangedTableOnceAndInOrderAlsoAfterALoad(int changes) throws IOException {
         for (int first = 0; first < TABLES; first += 500) {
             f.save(IntStream.range(first, first + 500)

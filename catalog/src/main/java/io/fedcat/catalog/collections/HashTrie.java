@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -99,7 +98,7 @@ public final class HashTrie<K extends Comparable<K>, V> {
         return new HashTrie<>(put(root, 0, hashOf(key), key, value, newest, false), newest);
     }
 
-    /** Likewise, at a time that {@link #whilePerhapsPutAfter} can ask for. */
+    /** Likewise, at a time that {@link #forEachPerhapsPutAfter} can ask for. */
     public HashTrie<K, V> plus(K key, V value, long time) {
         Mark mark = time > newest.time() ? new Mark(time) : newest;
         return new HashTrie<>(put(root, 0, hashOf(key), key, value, mark, false), mark);
@@ -111,19 +110,12 @@ public final class HashTrie<K extends Comparable<K>, V> {
 
     /** In an order that depends only on the keys. */
     public void forEach(BiConsumer<K, V> visitor) {
-        var unused = whilePerhapsPutAfter(Long.MIN_VALUE, (key, value) -> {
-            visitor.accept(key, value);
-            return true;
-        });
+        visit(root, Long.MIN_VALUE, visitor);
     }
 
-    /**
-     * Visits in that order the entries that were put after a time, and their neighbours, for as long as the visitor says so.
-     *
-     * @return whether it visited them all
-     */
-    public boolean whilePerhapsPutAfter(long time, BiPredicate<K, V> visitor) {
-        return visit(root, time, visitor);
+    /** Visits in that order the entries that were put after a time, and their neighbours. */
+    public void forEachPerhapsPutAfter(long time, BiConsumer<K, V> visitor) {
+        visit(root, time, visitor);
     }
 
     /** The order of {@link #forEach}. */
@@ -251,20 +243,16 @@ public final class HashTrie<K extends Comparable<K>, V> {
         return only;
     }
 
-    private static <K, V> boolean visit(@Nullable Object node, long after, BiPredicate<K, V> visitor) {
+    private static <K, V> void visit(@Nullable Object node, long after, BiConsumer<K, V> visitor) {
         if (node instanceof Leaf leaf) {
-            return visitor.test((K) leaf.key, (V) leaf.value);
+            visitor.accept((K) leaf.key, (V) leaf.value);
         } else if (node instanceof Crowd<?, ?> crowd) {
-            return ((Crowd<K, V>) crowd)
-                    .entries.entrySet().stream().allMatch(entry -> visitor.test(entry.getKey(), entry.getValue()));
-        }
-        boolean goesOn = true;
-        if (node instanceof Object[] branch && (after == Long.MIN_VALUE || ((Mark) branch[MARK]).time() > after)) {
-            for (int way = 0; goesOn && way < WAYS; way++) {
-                goesOn = visit(branch[way], after, visitor);
+            ((Crowd<K, V>) crowd).entries.forEach(visitor);
+        } else if (node instanceof Object[] branch && (after == Long.MIN_VALUE || ((Mark) branch[MARK]).time() > after)) {
+            for (int way = 0; way < WAYS; way++) {
+                visit(branch[way], after, visitor);
             }
         }
-        return goesOn;
     }
 
     /** The ways from the root, as one number that has the first highest. */

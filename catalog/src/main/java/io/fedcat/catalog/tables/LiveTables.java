@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
@@ -58,16 +57,11 @@ record LiveTables(
 
     /** In the order of the trie. It costs about what has changed. */
     void forEachChangedAfter(long version, Consumer<KeptTable> visitor) {
-        var unused = whileChangedAfter(version, table -> {
-            visitor.accept(table);
-            return true;
+        byName.forEachPerhapsPutAfter(version, (name, table) -> {
+            if (table.changedAt() > version) {
+                visitor.accept(table);
+            }
         });
-    }
-
-    /** Likewise, for as long as the visitor says so. Returns whether it visited all. */
-    boolean whileChangedAfter(long version, Predicate<KeptTable> visitor) {
-        return byName.whilePerhapsPutAfter(
-                version, (name, table) -> table.changedAt() <= version || visitor.test(table));
     }
 
     /** Either is null if the table did not exist. */

@@ -67,12 +67,12 @@ class HashTrieTest {
         }
 
         List<Long> visited = new ArrayList<>();
-        assertThat(trie.whilePerhapsPutAfter(1, (key, value) -> visited.add(key)))
-                .isTrue();
+        trie.forEachPerhapsPutAfter(1, (key, value) -> visited.add(key));
 
         assertThat(visited).containsAll(changed).hasSizeLessThan(300).isSortedAccordingTo(HashTrie.order());
-        assertThat(trie.whilePerhapsPutAfter(11, (key, value) -> false)).isTrue();
-        assertThat(trie.whilePerhapsPutAfter(10, (key, value) -> false)).isFalse();
+        visited.clear();
+        trie.forEachPerhapsPutAfter(11, (key, value) -> visited.add(key));
+        assertThat(visited).isEmpty();
     }
 
     private static long anyKey(Random random) {
