@@ -248,7 +248,8 @@ public final class HashTrie<K extends Comparable<K>, V> {
             visitor.accept((K) leaf.key, (V) leaf.value);
         } else if (node instanceof Crowd<?, ?> crowd) {
             ((Crowd<K, V>) crowd).entries.forEach(visitor);
-        } else if (node instanceof Object[] branch && (after == Long.MIN_VALUE || ((Mark) branch[MARK]).time() > after)) {
+        } else if (node instanceof Object[] branch
+                && (after == Long.MIN_VALUE || ((Mark) branch[MARK]).time() > after)) {
             for (int way = 0; way < WAYS; way++) {
                 visit(branch[way], after, visitor);
             }
