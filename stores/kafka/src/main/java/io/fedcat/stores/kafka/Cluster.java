@@ -157,14 +157,14 @@ final class Cluster {
         }
     }
 
-    /** Nobody may flush it, since that would wait for every other log's records. So it sends each at once. */
+    /** Nobody may flush it, since that would wait for every other log's records. So it lingers just long enough to make one batch of an append. */
     Producer<byte[], byte[]> producer() {
         synchronized (this) {
             if (producer != null) {
                 return producer;
             }
         }
-        Map<String, Object> config = producerConfig(Map.of("linger.ms", "0"));
+        Map<String, Object> config = producerConfig(Map.of("linger.ms", "5"));
         synchronized (this) {
             if (producer == null) {
                 requireOpen();
