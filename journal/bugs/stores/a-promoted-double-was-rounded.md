@@ -13,6 +13,7 @@ Date: 2027-01-10. Area: stores. Status: fixed. Ids: outside/66.
 **Fix.** `FloatScreen` replaces that check. Before a log with a registry is published, by a publisher, a resolver or a salvage, its new records' float columns are decoded, and a lane waits at a number that would be rounded.
 Only tables with a `float` pay: their records are passed over once more, and a backlog is read before it is published.
 
-**Left as it is.** JSON and decimals round, as the manual says. A `double` takes a `long` as Avro's own promotion does. A remap reads published records, which no publisher sees again.
+**Left as it is.** JSON and decimals round, as the manual says. A `double` takes a `long` as Avro's own promotion does.
+`schema remap-column` checks the published records itself. A remap through the API does not, and a publish that is in flight while a `float` is added or remapped was screened without it.
 
 **Tests.** `NewFieldsLongIT.aNumberThatAFloatWouldRoundWaitsForAWiderColumn`, and `CompatibleChangesTest.aPublishersReaderRefusesWhatAFloatWouldRoundAtAnyDepth`.

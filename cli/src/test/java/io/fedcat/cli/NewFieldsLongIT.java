@@ -290,6 +290,17 @@ class NewFieldsLongIT extends OnALog {
     }
 
     @Test
+    void aFloatIsNotRemappedToPublishedNumbersThatItWouldRound() {
+        create(topic, "lanes: 1");
+        run("schema add-column @ w float").text();
+        send(withDouble(1, 0.1));
+        run("publisher @ --once").text();
+
+        run("schema remap-column @ w log v").assertFailed(ExitCode.FAILED, "Widen the column");
+        run("schema remap-column @ w log unused").text();
+    }
+
+    @Test
     void garbageThatNamesManySchemasIsAwaitedOnce() {
         create(topic, "lanes: 1");
         send(avro("id"));

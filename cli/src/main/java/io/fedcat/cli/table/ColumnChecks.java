@@ -1,5 +1,9 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.data.error.RoundedException;
+import io.fedcat.workers.publish.FloatScreen;
+import java.util.Optional;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.data.error.StoreException;
@@ -65,5 +69,23 @@ record ColumnChecks(FedcatClient catalog, StoreSettings settings) {
             }
         }
         return edit;
+    }
+
+    /** The catalog refuses a remap that names no such column or source. One that cannot be checked goes ahead, since it may be what mends the log. */
+    void requireNoRounding(Table table, String name, String source, String field) {
+        Optional<Source> log = table.find(source).filter(found -> found.kind() == SourceKind.LOG);
+        List<Column> columns = table.schema().columns();
+        for (int i = 0; i < columns.size() && log.isPresent(); i++) {
+            if (columns.get(i).name().equalsIgnoreCase(name)
+                    && !log.get().mapping().get(i).name().equals(field)) {
+                try (Stores stores = new Stores(settings)) {
+                    FloatScreen.requireOfField(stores, table, log.get(), columns.get(i), field);
+                } catch (RoundedException e) {
+                    throw e;
+                } catch (StoreException | CatalogException outOfReachOrMalformed) {
+                    return;
+                }
+            }
+        }
     }
 }

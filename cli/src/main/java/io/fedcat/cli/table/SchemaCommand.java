@@ -136,7 +136,10 @@ public final class SchemaCommand extends CatalogCommand {
         alter(
                 table,
                 notice,
-                new SchemaEdit.Remap(column, source, field, since.position()),
+                now -> {
+                    checks().requireNoRounding(now, column, source, field);
+                    return new SchemaEdit.Remap(column, source, field, since.position());
+                },
                 "Mapped %s to %s of %s".formatted(column, field, source));
         warn(table, altered -> MappingWarnings.ofValues(altered, column, source));
     }

@@ -1,5 +1,8 @@
 package io.fedcat.workers.publish;
 
+import java.util.stream.IntStream;
+import io.fedcat.model.table.Field;
+import io.fedcat.stores.Stores;
 import io.fedcat.data.error.MisfitException;
 import io.fedcat.data.error.RoundedException;
 import io.fedcat.data.error.SchemaAwaitedException;
@@ -29,6 +32,23 @@ public final class FloatScreen implements Undecodable {
         if (isNeeded(store, table)) {
             Projection floats = columns(table, log);
             ranges.forEach(range -> read(store.batches(range, floats)));
+        }
+    }
+
+    /**
+     * For whoever is about to read a column from another field, of records that no publisher will see again.
+     *
+     * @throws RoundedException for the first that the log shows
+     */
+    public static void requireOfField(Stores stores, Table table, Source log, Column column, String field) {
+        if (Floats.areIn(column.type()) && stores.log(table, log).hasSchemas()) {
+            Projection remapped = Projection.inFields(
+                            table, log, List.of(column), List.of(new Field(column.id(), field, Long.MAX_VALUE, true)))
+                    .asking(new FloatScreen());
+            IntStream.range(0, log.lanes().count())
+                    .mapToObj(lane -> LaneRange.shownBy(log, lane))
+                    .filter(range -> range.length() > 0)
+                    .forEach(range -> read(stores.log(table, log).batches(range, remapped)));
         }
     }
 
