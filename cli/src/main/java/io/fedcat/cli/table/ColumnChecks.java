@@ -1,16 +1,14 @@
 package io.fedcat.cli.table;
 
-import io.fedcat.model.error.CatalogException;
-import io.fedcat.data.error.RoundedException;
-import io.fedcat.workers.publish.FloatScreen;
-import java.util.Optional;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.data.error.RoundedException;
 import io.fedcat.data.error.StoreException;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
@@ -20,7 +18,9 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.publish.FloatScreen;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Refuses the edits of columns that the catalog would accept, since it cannot see their harm. */

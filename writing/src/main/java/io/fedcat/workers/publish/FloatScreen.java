@@ -1,8 +1,5 @@
 package io.fedcat.workers.publish;
 
-import java.util.stream.IntStream;
-import io.fedcat.model.table.Field;
-import io.fedcat.stores.Stores;
 import io.fedcat.data.error.MisfitException;
 import io.fedcat.data.error.RoundedException;
 import io.fedcat.data.error.SchemaAwaitedException;
@@ -14,11 +11,14 @@ import io.fedcat.data.row.RawRecord;
 import io.fedcat.data.row.Undecodable;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.Stores;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a record from being published if a {@code float} column would round a number of its writer's schema. Readers cannot refuse it,
