@@ -36,4 +36,4 @@ A node's snapshots there took 0.24 core in place of 0.27, so most of their cost 
 The monitor still judges every table's health in each look, paced to a twentieth of a core.
 The main file of a snapshot has its tables in the same order as before, so its bytes are the same.
 
-A listing for a principal with few grants goes by those scopes, where it passed over every other name.
+A listing for a principal with up to 1,000 grants goes by those scopes, where it passed over every other name.

@@ -113,7 +113,7 @@ public final class Rights {
         }
     }
 
-    private boolean hasSomewhere(Privilege privilege) {
+    public boolean hasSomewhere(Privilege privilege) {
         return unlimited || held.stream().anyMatch(each -> each.allowsSomewhere(privilege));
     }
 

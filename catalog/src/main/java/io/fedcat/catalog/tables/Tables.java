@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
@@ -285,15 +286,15 @@ public final class Tables {
         return names.tailSet(start, inclusive);
     }
 
-    /** The first name of each namespace that follows that of {@code after}, in order. */
-    public Stream<TableName> onePerNamespace(@Nullable TableName after) {
-        return Stream.iterate(firstBeyond(after), Optional::isPresent, last -> firstBeyond(last.orElseThrow()))
+    /** The first wanted name of each namespace that follows that of {@code after}, in order. */
+    public Stream<TableName> onePerNamespace(@Nullable TableName after, Predicate<TableName> wanted) {
+        return Stream.iterate(firstBeyond(after, wanted), Optional::isPresent, last -> firstBeyond(last.orElseThrow(), wanted))
                 .map(Optional::orElseThrow);
     }
 
-    private Optional<TableName> firstBeyond(@Nullable TableName neighbour) {
+    private Optional<TableName> firstBeyond(@Nullable TableName neighbour, Predicate<TableName> wanted) {
         return list(null, neighbour == null ? null : new TableName(neighbour.namespace(), LAST_NAME))
-                .findFirst();
+.filter(wanted)                .findFirst();
     }
 
     /**
