@@ -38,7 +38,8 @@ class ReadableTablesTest {
                                 new Scope(scope))))
                         .orThrow());
         for (int more = random.nextInt(4) == 0 ? 1001 : 0; more > 0; more--) {
-            f.submit(ChangeAccess.addGrants(new Grant("ana", Privilege.READ, new Scope("elsewhere.t" + more)))).orThrow();
+            f.submit(ChangeAccess.addGrants(new Grant("ana", Privilege.READ, new Scope("elsewhere.t" + more))))
+                    .orThrow();
         }
         Rights ana = f.catalog.access().rightsOf(new Identity("ana", List.of("analysts"), ""));
         Tables tables = f.catalog.state().tables();

@@ -288,13 +288,17 @@ public final class Tables {
 
     /** The first wanted name of each namespace that follows that of {@code after}, in order. */
     public Stream<TableName> onePerNamespace(@Nullable TableName after, Predicate<TableName> wanted) {
-        return Stream.iterate(firstBeyond(after, wanted), Optional::isPresent, last -> firstBeyond(last.orElseThrow(), wanted))
+        return Stream.iterate(
+                        firstBeyond(after, wanted),
+                        Optional::isPresent,
+                        last -> firstBeyond(last.orElseThrow(), wanted))
                 .map(Optional::orElseThrow);
     }
 
     private Optional<TableName> firstBeyond(@Nullable TableName neighbour, Predicate<TableName> wanted) {
         return list(null, neighbour == null ? null : new TableName(neighbour.namespace(), LAST_NAME))
-.filter(wanted)                .findFirst();
+                .filter(wanted)
+                .findFirst();
     }
 
     /**
