@@ -29,4 +29,6 @@ with the folds and collections that go by count. An idle one made no request. Th
 - *A renderer that sleeps through hand-offs.* The newest index would keep moved rows' files for ever, also those that a front wrote. So it wakes after each, for one listing, and writes no new tail.
 - *A random first interval in each pool,* as before. With an hour, a takeover would make half of all quiet tables due at once. It is now drawn from the table's id, and only for its first hand-off.
 
+A topic with `retention.bytes` is still proposed `30s`, since nothing tells how soon it deletes a record.
+
 **The cost.** A reader decodes up to 4,095 records. On S3, a deleted cache of fewer than a million rows comes back after 4,096 new ones or within 20 minutes, and not within ten seconds.

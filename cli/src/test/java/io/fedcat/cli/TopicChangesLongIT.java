@@ -46,6 +46,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What happens to a table when others change its topic, on three real brokers. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -218,6 +220,17 @@ class TopicChangesLongIT extends OnALog {
         run("table relocate @ log", topic + "?retention=accept").text();
         ingest("log", 0, 10).text();
         assertThat(ids()).isEqualTo(range(0, 10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 1h", "1000000000, 30s"})
+    void rowsAreProposedToWaitAnHourUnlessTheTopicDeletesBySize(String bytes, String every) {
+        kafka.topics().create(name, 1, Map.of("retention.bytes", bytes));
+        produce(0, 3);
+
+        assertThat(run("table create @ --from-topic", topic + "?retention=accept")
+                        .out())
+                .contains("every: " + every + "}");
     }
 
     @Test

@@ -28,7 +28,9 @@ final class ProposalText {
                 "    kind: log",
                 "    location: " + quoted(topic),
                 "    lanes: " + sample.lanes(),
-                "    move: {to: files, leave: 1m, every: 1h}  # sooner once 100,000 rows wait"));
+                sample.deletesBySize()
+                        ? "    move: {to: files, leave: 1m, every: 30s}  # since the topic deletes records by its size"
+                        : "    move: {to: files, leave: 1m, every: 1h}  # sooner once 100,000 rows wait"));
         if (sample.bad() > 0) {
             log.add("    bad_records: set_aside");
         }

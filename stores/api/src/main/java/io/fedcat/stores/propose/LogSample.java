@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param bad how many more could not be read
  * @param reason why the first of those could not
  * @param hasJson whether any that a producer wrote was JSON
+ * @param deletesBySize whether the log has a limit on its bytes, so that nothing tells how long a record stays
  */
 public record LogSample(
         int lanes,
@@ -19,4 +20,5 @@ public record LogSample(
         int records,
         int bad,
         @Nullable String reason,
-        boolean hasJson) {}
+        boolean hasJson,
+        boolean deletesBySize) {}

@@ -77,6 +77,10 @@ record TopicPolicy(Topic topic, Config config) {
                 : Optional.empty();
     }
 
+    boolean deletesBySize() {
+        return limits().contains(RETENTION_BYTES);
+    }
+
     List<String> warnings(boolean trimmed) {
         List<String> warnings = new ArrayList<>();
         for (String limit : limits()) {

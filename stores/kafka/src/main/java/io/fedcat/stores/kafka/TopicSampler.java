@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** Learns the shape of a topic's records from the newest of each partition. */
@@ -55,7 +56,19 @@ final class TopicSampler {
                 }
             }
         }
-        return result(partitions);
+        return result(partitions, mayDeleteBySize(topic));
+    }
+
+    /** A reader needs no right to a topic's settings. */
+    private static boolean mayDeleteBySize(Topic topic) {
+        try {
+            return new TopicPolicy(topic, topic.config()).deletesBySize();
+        } catch (StoreException e) {
+            if (e.getCause() instanceof AuthorizationException) {
+                return true;
+            }
+            throw e;
+        }
     }
 
     /** Whether most of the newest records that no ingest wrote name a schema. It asks no registry. */
@@ -116,7 +129,11 @@ final class TopicSampler {
     }
 
     LogSample result(int lanes) {
-        return new LogSample(lanes, valueFields, keyFields, records, bad, reason, hasJson);
+        return result(lanes, false);
+    }
+
+    private LogSample result(int lanes, boolean deletesBySize) {
+        return new LogSample(lanes, valueFields, keyFields, records, bad, reason, hasJson, deletesBySize);
     }
 
     private static void addTo(Map<String, Shape> known, Map<String, Shape> found) {
