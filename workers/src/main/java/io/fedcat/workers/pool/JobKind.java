@@ -35,7 +35,7 @@ enum JobKind {
     /** How many rounds may use the same servers at once. More would only queue for the same few connections, each on a thread. */
     int mostAtOneSite() {
         return switch (this) {
-            case PUBLISH -> 48;
+            case PUBLISH -> 96;
             case MOVE, RENDER -> 24;
             default -> 8;
         };

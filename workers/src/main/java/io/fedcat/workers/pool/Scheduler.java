@@ -73,6 +73,8 @@ final class Scheduler implements AutoCloseable {
     /** A round that has had no answer for this long may be waiting for the one server of its site that is down. */
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final Comparator<Place> BY_DUE = (a, b) ->
             a.dueNanos == b.dueNanos ? Long.compare(a.number, b.number) : Long.signum(a.dueNanos - b.dueNanos);
 
@@ -103,14 +105,16 @@ final class Scheduler implements AutoCloseable {
         }
     }
 
-    /** The rounds of one queue that use the same servers. Silent ones make room for others, up to twice as many again. */
+    private record SiteKey(String servers, boolean isLate) {}
+
+    /** The rounds of one queue that use the same servers. Silent ones make room for others, up to as many again. */
     private static final class Site {
         final Set<Place> held = new LinkedHashSet<>();
         int rounds;
         int silent;
 
         int room(int most) {
-            return most + Math.min(silent, 2 * most) - rounds;
+            return most + Math.min(silent, most) - rounds;
         }
     }
 
@@ -141,7 +145,7 @@ final class Scheduler implements AutoCloseable {
         final double cores;
         final NavigableSet<Place> waiting = new TreeSet<>(BY_DUE);
         final Set<Round> running = new HashSet<>();
-        final Map<String, Site> sites = new HashMap<>();
+        final Map<SiteKey, Site> sites = new HashMap<>();
         int slotsTaken;
         double creditNanos;
         double roundsLeft = 1;
@@ -156,8 +160,7 @@ final class Scheduler implements AutoCloseable {
             long now = System.nanoTime();
             while (overdueNanos(now) >= 0 && creditNanos > 0 && roundsLeft >= 1 && hasFreeSlot()) {
                 Place place = Objects.requireNonNull(waiting.pollFirst());
-                String name = place.job.owner().site();
-                Site site = name == null ? null : sites.computeIfAbsent(name, unused -> new Site());
+                Site site = siteOf(place, now);
                 if (site != null && site.room(kind.mostAtOneSite()) <= 0) {
                     place.heldAt = site;
                     site.held.add(place);
@@ -165,6 +168,18 @@ final class Scheduler implements AutoCloseable {
                     start(place, site, now);
                 }
             }
+        }
+
+        /**
+         * A publisher that is new or has waited long must ask its log for itself, which takes a hundred times as long as publishing what
+         * the watch has just found. If those kept the prompt ones waiting too, a backlog would never end.
+         */
+        @Nullable
+        Site siteOf(Place place, long now) {
+            String servers = place.job.owner().site();
+            boolean isLate =
+                    kind == JobKind.PUBLISH && (place.job.worker() == null || now - place.dueNanos > PROMPT_NANOS);
+            return servers == null ? null : sites.computeIfAbsent(new SiteKey(servers, isLate), unused -> new Site());
         }
 
         void start(Place place, @Nullable Site site, long now) {

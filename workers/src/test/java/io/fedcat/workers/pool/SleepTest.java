@@ -21,7 +21,7 @@ class SleepTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Sleep LONG = Sleep.upTo(Duration.ofDays(400_000));
 
-    private final Scheduler scheduler = new Scheduler(4);
+    private final Scheduler scheduler = new Scheduler(32);
     private final AtomicInteger made = new AtomicInteger();
     private final AtomicInteger rounds = new AtomicInteger();
     private final CompletableFuture<Void> answer = new CompletableFuture<>();
@@ -84,7 +84,7 @@ class SleepTest {
 
     @Test
     void aSiteThatHangsKeepsFewThreadsAndDelaysNoOther() {
-        int most = 3 * JobKind.PUBLISH.mostAtOneSite();
+        int most = 2 * JobKind.PUBLISH.mostAtOneSite();
         for (int i = 0; i < 1000; i++) {
             scheduler.add(job(at("kafka://hung"), LONG, answer::join));
         }
@@ -96,6 +96,21 @@ class SleepTest {
         await().atMost(PATIENCE).during(Duration.ofSeconds(2)).until(() -> other.hasRun() && rounds.get() == most + 1);
         answer.complete(null);
         await().atMost(PATIENCE).until(() -> rounds.get() == 1001);
+    }
+
+    @Test
+    void aBacklogOfFirstRoundsDelaysNoPublisherThatIsWoken() {
+        Job settled = job(at("kafka://slow"), LONG, () -> {});
+        scheduler.add(settled);
+        await().atMost(PATIENCE).until(() -> settled.nap() != null);
+        for (int i = 0; i < 1000; i++) {
+            scheduler.add(job(at("kafka://slow"), LONG, answer::join));
+        }
+        await().atMost(PATIENCE).until(() -> rounds.get() == 1 + 2 * JobKind.PUBLISH.mostAtOneSite());
+
+        scheduler.wake(settled, Objects.requireNonNull(settled.nap()), true);
+
+        await().atMost(PATIENCE).until(() -> settled.nap() != null);
     }
 
     private static Job.Owner at(String servers) {
