@@ -164,7 +164,7 @@ final class PooledTable implements Job.Owner {
                 wakeIf(redefined, old.job);
             } else {
                 // The worker that it replaces may have left work that no cut shows.
-                now.add(start(plan, old == null ? plan.firstSleep().apply(table) : Optional.empty()));
+                now.add(start(plan, old == null ? firstSleep(plan, table) : Optional.empty()));
             }
         }
         started = List.copyOf(now);
@@ -370,6 +370,14 @@ final class PooledTable implements Job.Owner {
             return sleep.isEndedBy(table);
         } catch (RuntimeException e) {
             return true;
+        }
+    }
+
+    private static Optional<Sleep> firstSleep(JobPlan plan, Table table) {
+        try {
+            return plan.firstSleep().apply(table);
+        } catch (RuntimeException e) {
+            return Optional.empty();
         }
     }
 
