@@ -67,6 +67,11 @@ final class Clients implements AutoCloseable {
         return ask(what, admin -> question.apply(cluster.questionsTo(admin)));
     }
 
+    /** As {@link #askTogether}, for a question that nobody else has. */
+    <T> T askAlone(String what, Function<Questions, Future<T>> question) {
+        return call(Errand.SEARCH, what, admin -> question.apply(new Questions(admin)));
+    }
+
     /** As {@link #ask}, for a request that waits for other brokers and would hold up the questions. */
     <T> T change(String what, Function<Admin, Future<T>> request) {
         return call(Errand.CHANGE, what, request);

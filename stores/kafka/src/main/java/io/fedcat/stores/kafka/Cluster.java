@@ -52,6 +52,8 @@ final class Cluster {
     /** A broker answers a connection's requests in turn, so each of these has an admin client of its own. */
     enum Errand {
         QUESTION,
+        /** A search by time. It shares no request with others, so many would hold up the questions. */
+        SEARCH,
         /** Creating a topic or trimming one, which waits for other brokers. */
         CHANGE
     }

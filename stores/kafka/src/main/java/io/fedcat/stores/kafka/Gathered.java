@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * queue. A request is sent only after all its questions were put, so no answer is older than its question, and each key has its own answer or failure.
  */
 final class Gathered<K, V> {
-    /** A request that takes longer may be waiting for a broker that is down, which must not hold up the next. */
+    /** Until a request has any answer it may still be queued, and more behind it would only make each wait longer. */
+    private static final Duration FOR_A_FIRST_ANSWER = Duration.ofMillis(250);
+
+    /** Answers that take longer after that may be of a broker that is down, which must not hold up the next request. */
     private static final Duration PATIENCE = Duration.ofMillis(20);
 
     private static final int MOST_KEYS = 2000;
@@ -32,9 +35,11 @@ final class Gathered<K, V> {
         final CompletableFuture<Map<K, KafkaFuture<V>>> sent = new CompletableFuture<>();
     }
 
+    private record Sent(long atNanos, Future<?> anyAnswer, Future<?> allAnswers) {}
+
     private final Function<Set<K>, Map<K, KafkaFuture<V>>> send;
     private @Nullable Request open;
-    private volatile KafkaFuture<Void> last = KafkaFuture.completedFuture(null);
+    private volatile @Nullable Sent last;
 
     /** @param send must not block */
     Gathered(Function<Set<K>, Map<K, KafkaFuture<V>>> send) {
@@ -60,8 +65,13 @@ final class Gathered<K, V> {
     }
 
     private void awaitLast() {
+        Sent sent = last;
         try {
-            last.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+            if (sent != null) {
+                long leftNanos = sent.atNanos + FOR_A_FIRST_ANSWER.toNanos() - System.nanoTime();
+                sent.anyAnswer.get(leftNanos, TimeUnit.NANOSECONDS);
+                sent.allAnswers.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+            }
         } catch (ExecutionException | TimeoutException ofOtherQuestions) {
             // These go all the same.
         } catch (InterruptedException e) {
@@ -77,7 +87,12 @@ final class Gathered<K, V> {
         }
         try {
             Map<K, KafkaFuture<V>> answers = send.apply(request.keys);
-            last = KafkaFuture.allOf(answers.values().toArray(KafkaFuture<?>[]::new));
+            CompletableFuture<Boolean> anyAnswer = new CompletableFuture<>();
+            for (KafkaFuture<V> answer : answers.values()) {
+                var unused = answer.whenComplete((value, failure) -> anyAnswer.complete(true));
+            }
+            last = new Sent(
+                    System.nanoTime(), anyAnswer, KafkaFuture.allOf(answers.values().toArray(KafkaFuture<?>[]::new)));
             request.sent.complete(answers);
         } catch (RuntimeException | Error e) {
             request.sent.completeExceptionally(e);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -154,14 +155,23 @@ record Topic(Clients clients, String name, Duration propagation) {
 
     private List<ListOffsetsResultInfo> list(IntStream lanes, OffsetSpec which, IsolationLevel isolation) {
         List<TopicPartition> partitions = lanes.mapToObj(this::partition).toList();
-        return ask("list the offsets of " + name, questions -> questions.offsets(partitions, which, isolation));
+        String what = "list the offsets of " + name;
+        Function<Questions, Future<List<ListOffsetsResultInfo>>> question =
+                questions -> questions.offsets(partitions, which, isolation);
+        return which instanceof OffsetSpec.TimestampSpec
+                ? whileUnknown(() -> clients.askAlone(what, question))
+                : ask(what, question);
     }
 
-    private <T> T ask(String what, Function<Questions, Future<T>> request) {
+    private <T> T ask(String what, Function<Questions, Future<T>> question) {
+        return whileUnknown(() -> clients.askTogether(what, question));
+    }
+
+    private <T> T whileUnknown(Supplier<T> request) {
         long since = System.nanoTime();
         while (true) {
             try {
-                return clients.askTogether(what, request);
+                return request.get();
             } catch (StoreException e) {
                 if (!(e.getCause() instanceof UnknownTopicOrPartitionException)
                         || System.nanoTime() - since > propagation.toNanos()) {
