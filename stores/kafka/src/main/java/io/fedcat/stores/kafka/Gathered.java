@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -92,7 +93,9 @@ final class Gathered<K, V> {
                 var unused = answer.whenComplete((value, failure) -> anyAnswer.complete(true));
             }
             last = new Sent(
-                    System.nanoTime(), anyAnswer, KafkaFuture.allOf(answers.values().toArray(KafkaFuture<?>[]::new)));
+                    System.nanoTime(),
+                    anyAnswer,
+                    KafkaFuture.allOf(answers.values().toArray(KafkaFuture<?>[]::new)));
             request.sent.complete(answers);
         } catch (RuntimeException | Error e) {
             request.sent.completeExceptionally(e);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,16 @@ class GatheredTest {
 
         threads.shutdown();
         assertThat(requests.get()).isLessThan(16 * 20 * 3);
+    }
+
+    @Test
+    void questionsGatherWhileTheLastRequestHasNoAnswerAtAll() {
+        long began = System.nanoTime();
+        assertThat(gathered.ask(List.of("queued"))).isNotDone();
+
+        assertThat(gathered.ask(List.of("sound"))).isCompleted();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(200));
     }
 
     private static KafkaFuture<Integer> answer(String key, int number) {

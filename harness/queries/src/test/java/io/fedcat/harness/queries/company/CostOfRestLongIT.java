@@ -3,8 +3,8 @@ package io.fedcat.harness.queries.company;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.queries.Amount;
-import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.command.BenchQueriesCommand;
 import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +27,8 @@ class CostOfRestLongIT {
         int exitCode = new CommandLine(new BenchQueriesCommand())
                 .execute(
                         "company",
-                        Files.writeString(dir.resolve("workload.json"), WORKLOAD).toString(),
+                        Files.writeString(dir.resolve("workload.json"), WORKLOAD)
+                                .toString(),
                         "--fedcat=../../bin/fedcat",
                         "--dir=" + dir,
                         "--report=" + file);
