@@ -44,3 +44,25 @@ One run: 110,000 tables with a file store each, three nodes and three pools, all
 | `table health` | 3.7 s |
 
 A node's share at rest was not profiled. It renews 66,000 claims a second, and lists all tables for each pool every 33 s.
+
+Beside a pool and a node of 9929a886, with either pool frozen or killed, twelve tables' rows all reached their files within 6 s. A pool with 96 MB took 8,192 of 12,000 tables, and said why.
+
+## The first run of a whole company collapsed
+
+`company.json` with a shorter measurement, once, on 32 quiet cores. All 110,000 tables were taken, and no answer of 4,222 was wrong. But 3,025 of the 10,000 live tables were not fresh after 75 s, on 9.5 cores of pools.
+The load itself was late, so the run is void. One pool with 1,665 live tables did the same on crowded cores, and 430 of its threads waited for Kafka's admin client. There were four causes:
+
+| Cause | Change |
+|---|---|
+| What the watcher had found was dropped after 1 s. The publisher then checked the log itself, in five round trips, which kept the next one waiting | The finding is renewed |
+| Prompt publishes, of 5 ms, waited in one line with first ones and keyed ones, for 48 places | First and late rounds have places of their own, and each kind has 96 |
+| A question waited only 20 ms for the one before. Once Kafka took longer, the gathering fell apart into a request for each thread | It waits up to 250 ms for the first answer to that |
+| Movers' searches by time each went alone, on the same connection | They have their own |
+
+They were made together, so what each gains by itself is unknown.
+
+## Wrong guesses
+
+- **That 48 publishes at once were plenty,** since each takes 5 ms. A keyed one takes 400 ms on S3, and 25 busy keyed tables keep most of those places.
+- **That a probe for each table was cheap.** A pool that started 2 s late took 1,024 of its 3,400 tables in a minute. After 32 probes of one set of servers it now trusts the rest.
+- **That activity could be balanced at once.** Tables pass from live to busy and back, and among 250 one or two changed pools every few seconds. An imbalance must now last a minute.
