@@ -23,6 +23,7 @@ All figures below are single runs of `bench-queries company` with one pool and o
 | **Let go of the store, and end its lease once it is unreachable** | Chosen. A holder keeps it, and others get the same one meanwhile. The lease ends an hour later, since a stream can outlive its store |
 
 A shared client shares faults, so what remembers a fault stays with each log: its outage, and the cluster's id. Nobody flushes the shared producer. It and the admin client are replaced after a refused login, so that renewed key stores are read.
+Without a flush it must still linger: at `linger.ms=0` an append fell into many small batches.
 Raw connections are pooled by broker. A set for each thread would have kept a socket to every broker.
 
 **Wrong guess: one admin client is enough.** It has one request in flight to each broker. With 48 publishers joining and checking, nearly every worker's stack ended in it.

@@ -66,6 +66,15 @@ final class BrokerPoll {
         String topic() {
             return look.watch.topic;
         }
+
+        Object key() {
+            return keyOf(look.topic.topicId(), topic());
+        }
+    }
+
+    /** What tells a topic's part of a fetch from the others'. A broker without ids gives all its topics the same. */
+    private static Object keyOf(Uuid topicId, String name) {
+        return topicId.equals(Uuid.ZERO_UUID) ? name : topicId;
     }
 
     private final Clients clients;
@@ -144,10 +153,9 @@ final class BrokerPoll {
             lane.end = answer.offset();
             lane.epoch = answer.leaderEpoch();
         });
-        Map<Uuid, Part> fetched = fetch(page.values());
+        Map<Object, Part> fetched = fetch(page.values());
         // A new partition may have older records of a key than those that were fetched.
-        requireSameTopics(only(
-                page, part -> part.look.depth != Look.Depth.ENDS || fetched.containsKey(part.look.topic.topicId())));
+        requireSameTopics(only(page, part -> part.look.depth != Look.Depth.ENDS || fetched.containsKey(part.key())));
         Map<String, Part> deep = only(page, part -> part.look.depth != Look.Depth.ENDS);
         listOffsets(
                 deep,
@@ -208,8 +216,8 @@ final class BrokerPoll {
     }
 
     /** Returns the parts that it has asked about. A lane for which nothing comes is left to its publisher. */
-    private Map<Uuid, Part> fetch(Collection<Part> parts) {
-        Map<Uuid, Part> asked = new HashMap<>();
+    private Map<Object, Part> fetch(Collection<Part> parts) {
+        Map<Object, Part> asked = new HashMap<>();
         Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
         long mostBytes = Math.min(BYTES_OF_A_REPLY, bytesLeft.get());
         for (Part part : parts) {
@@ -217,7 +225,7 @@ final class BrokerPoll {
             for (int lane : part.lanes) {
                 boolean isDoubted = !look.hasGrown(lane) && look.isAnchored(lane) && look.watch.doubts(look, lane);
                 if (!look.hasFailed() && ((mostBytes > 0 && look.wantsNews(lane)) || isDoubted)) {
-                    asked.put(look.topic.topicId(), part);
+                    asked.put(part.key(), part);
                     wanted.put(
                             new TopicPartition(part.topic(), lane),
                             new FetchRequest.PartitionData(
@@ -237,8 +245,8 @@ final class BrokerPoll {
                         .isolationLevel(IsolationLevel.READ_COMMITTED)
                         .setMaxBytes(BYTES_OF_A_REPLY));
         for (FetchableTopicResponse topic : reply.data().responses()) {
-            // A broker that is too old to know topics by their ids answers without one.
-            Part part = asked.get(topic.topicId());
+            // A broker that gives a topic an id, but is too old to fetch by it, answers under no known key.
+            Part part = asked.get(keyOf(topic.topicId(), topic.topic()));
             for (PartitionData partition : topic.partitions()) {
                 if (part != null && partition.errorCode() == Errors.NONE.code()) {
                     part.look.lane(partition.partitionIndex()).records = partition;

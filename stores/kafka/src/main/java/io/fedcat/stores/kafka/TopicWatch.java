@@ -64,6 +64,7 @@ final class TopicWatch implements LogWatch {
     private boolean wantsRecords;
     private boolean isPublishing;
     private boolean isAsking;
+    private boolean isSweepOwed;
     private boolean isTroubled;
     private boolean isClosed;
     private int failures;
@@ -138,24 +139,27 @@ final class TopicWatch implements LogWatch {
         }
         Heat heat = now - grewAt < BUSY_FOR ? Heat.BUSY : now - grewAt < LIVE_FOR ? Heat.LIVE : Heat.IDLE;
         Whereabouts known = whereabouts;
+        // A slow broker's looks may be under way at every sweep.
+        isSweepOwed |= tick.sweeps() && now - shapeDueAt >= 0;
         if (isAsking) {
             return heat;
         }
         if (known == null) {
             isAsking = now - searchDueAt >= 0;
             if (isAsking) {
-                tick.search(this);
+                tick.search().accept(this);
             }
             return heat;
         }
-        Look.Depth depth = !tick.sweeps() || now - shapeDueAt < 0
-                ? Look.Depth.ENDS
-                : now - settingsDueAt < 0 ? Look.Depth.SHAPE : Look.Depth.SETTINGS;
+        Look.Depth depth =
+                !isSweepOwed ? Look.Depth.ENDS : now - settingsDueAt < 0 ? Look.Depth.SHAPE : Look.Depth.SETTINGS;
         boolean waitsForRound = isPublishing && now - takenAt < ROUND_AWAITED_FOR;
         if (depth != Look.Depth.ENDS || (tick.number() >= dueTick && !waitsForRound)) {
             plan(tick, heat, depth);
             isAsking = true;
-            tick.look(new Look(this, known, published, depth, wantsRecords && !isPublishing && hasRoomForFinding(now)));
+            tick.look()
+                    .accept(new Look(
+                            this, known, published, depth, wantsRecords && !isPublishing && hasRoomForFinding(now)));
         }
         return heat;
     }
@@ -164,6 +168,7 @@ final class TopicWatch implements LogWatch {
         int apart = tick.pace().ticksApart(heat);
         dueTick = tick.number() + apart - (tick.number() + phase) % apart;
         if (depth != Look.Depth.ENDS) {
+            isSweepOwed = false;
             shapeDueAt = tick.now() + within(tick.pace().shapeEvery());
         }
         if (depth == Look.Depth.SETTINGS) {
@@ -188,6 +193,7 @@ final class TopicWatch implements LogWatch {
                 shapeDueAt = now
                         + ThreadLocalRandom.current().nextLong(pace.shapeEvery().toNanos());
                 settingsDueAt = now;
+                isSweepOwed = false;
             }
         }
         tell(news);

@@ -20,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
@@ -47,19 +48,9 @@ final class Watcher {
     private static final long BYTES_IN_A_SECOND = Runtime.getRuntime().maxMemory() / 16;
 
     /** What a watch needs to know in a tick, and may ask for. */
-    record Tick(Watcher watcher, long number, long now, WatchPace pace) {
+    record Tick(long number, long now, WatchPace pace, Consumer<TopicWatch> search, Consumer<Look> look) {
         boolean sweeps() {
             return number % TICKS_BETWEEN_SWEEPS == 0;
-        }
-
-        void search(TopicWatch watch) {
-            watcher.lost.add(watch);
-        }
-
-        void look(Look look) {
-            for (Whereabouts.Share share : look.topic.shares()) {
-                watcher.pollOf(share.leader()).add(look, share.lanes());
-            }
         }
     }
 
@@ -95,7 +86,7 @@ final class Watcher {
 
     private void tick() {
         try {
-            Tick tick = new Tick(this, ++ticks, System.nanoTime(), pace);
+            Tick tick = new Tick(++ticks, System.nanoTime(), pace, lost::add, this::deal);
             if (tick.sweeps() || ticks == 1) {
                 bytesLeft.set(BYTES_IN_A_SECOND);
             }
@@ -119,8 +110,11 @@ final class Watcher {
         }
     }
 
-    private BrokerPoll pollOf(Node broker) {
-        return polls.computeIfAbsent(broker, absent -> new BrokerPoll(clients, broker, bytesLeft));
+    private void deal(Look look) {
+        for (Whereabouts.Share share : look.topic.shares()) {
+            polls.computeIfAbsent(share.leader(), broker -> new BrokerPoll(clients, broker, bytesLeft))
+                    .add(look, share.lanes());
+        }
     }
 
     private void keepSearching(Tick tick) {
