@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Lookout {
     private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
     private static final Duration CHANGES_EVERY = Duration.ofMillis(500);
+    private static final Duration AFTER_MANY_CHANGES = Duration.ofSeconds(3);
     private static final Duration SENTRY_EVERY = Duration.ofMillis(250);
     private static final Duration SHORTEST_REST = Duration.ofSeconds(1);
     private static final Duration REST_PER_TABLE = Duration.ofNanos(300_000);
@@ -112,13 +113,13 @@ final class Lookout {
         }
     }
 
-    /** Sleepers wait for it, so it is longer only if a node of an earlier release has listed all tables. */
+    /** Sleepers wait for it, so it is unbounded only if a node of an earlier release has listed all tables. */
     private long restAfterChanges(Listing listing) {
         long earned = Math.max(
                 CHANGES_EVERY.toNanos(), REST_PER_WORK * listing.worked().toNanos());
         return listing.tables() > Math.max(FEW_TABLES, directory.size() / 2)
                 ? earned
-                : Math.min(earned, SHORTEST_REST.toNanos());
+                : Math.min(earned, (listing.tables() > FEW_TABLES ? AFTER_MANY_CHANGES : SHORTEST_REST).toNanos());
     }
 
     private void see(TableList.Entry table) {
