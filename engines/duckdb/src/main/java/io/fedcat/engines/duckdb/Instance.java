@@ -33,6 +33,7 @@ final class Instance implements AutoCloseable {
     private final DuckDBConnection root;
     private volatile @Nullable Reach reach;
     private volatile int threads = 1;
+    private volatile long usedAt = startedAt;
 
     Instance(SqlOptions options) {
         this.options = options;
@@ -130,6 +131,14 @@ final class Instance implements AutoCloseable {
     /** One that has spilled has taken all its memory, which only shutting down is sure to free. */
     boolean isWorthKeeping() {
         return !isOld() && !Files.exists(spills);
+    }
+
+    void noteUsed() {
+        usedAt = System.nanoTime();
+    }
+
+    boolean isUnusedFor(Duration time) {
+        return System.nanoTime() - usedAt >= time.toNanos();
     }
 
     boolean isOld() {

@@ -1,5 +1,6 @@
 package io.fedcat.engines.duckdb;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,6 +23,11 @@ final class Instances {
     private static final int MAX_WAITING = 4;
 
     private static final int MAX_IDLE = 32;
+
+    /** Each takes some megabytes, so more than these stay only while a burst lasts. */
+    private static final int USUAL_IDLE = 8;
+
+    private static final Duration BURST = Duration.ofSeconds(20);
 
     /** Of all idle ones together. Beyond that, one that is given back gives its threads up. */
     private static final int MAX_IDLE_THREADS =
@@ -60,9 +66,12 @@ final class Instances {
         }
         List<Instance> surplus = new ArrayList<>();
         synchronized (IDLE) {
+            instance.noteUsed();
             IDLE.addFirst(instance);
             // Those that only a burst needed would keep the footers of all their tables' files.
-            while (IDLE.size() > MAX_IDLE || (IDLE.size() > 1 && IDLE.getLast().isOld())) {
+            while (IDLE.size() > MAX_IDLE
+                    || (IDLE.size() > 1 && IDLE.getLast().isOld())
+                    || (IDLE.size() > USUAL_IDLE && IDLE.getLast().isUnusedFor(BURST))) {
                 surplus.add(IDLE.removeLast());
             }
         }

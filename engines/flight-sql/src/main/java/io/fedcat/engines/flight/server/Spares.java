@@ -16,8 +16,8 @@ final class Spares {
     private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
     private static final Duration KEEP_SURPLUS = Duration.ofMinutes(1);
 
-    /** A start keeps about three cores busy. */
-    private static final int MOST = Math.max(2, Runtime.getRuntime().availableProcessors() / 3);
+    /** A start keeps about three cores busy, and one runner may well serve all that wait. */
+    private static final int MOST = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
     private final RunnerCommand command;
     private final Consumer<Runnable> underLock;

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.engines.flight.client.RemoteResult;
 import io.fedcat.engines.flight.client.SqlServerClient;
+import io.fedcat.engines.flight.client.SqlServerException;
 import io.fedcat.harness.queries.rig.Crew;
 import io.fedcat.harness.queries.rig.Logbook;
+import io.fedcat.local.Patience;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
@@ -61,6 +63,21 @@ final class Connections implements AutoCloseable {
             logbook.checked(
                     question.sql(),
                     Optional.of(analyst.principal() + " was refused").filter(any -> isAllowed));
+        }
+    }
+
+    /** Waits for an answer to a query that is neither timed nor checked. */
+    void awaitAnswer(Firm.Analyst analyst, Question question) throws IOException {
+        if (!Patience.until(Patience.LONG, () -> isAnswered(analyst, question))) {
+            throw new IOException("expected the SQL server to answer. Keep its log with --logs");
+        }
+    }
+
+    private boolean isAnswered(Firm.Analyst analyst, Question question) {
+        try {
+            return !rowsOf(analyst, question.sql()).isEmpty();
+        } catch (CatalogException | SqlServerException notYet) {
+            return false;
         }
     }
 

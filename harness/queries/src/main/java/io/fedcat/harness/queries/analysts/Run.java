@@ -87,7 +87,8 @@ final class Run {
         office.open();
         double plainMs = Yardstick.cpuMsOfAQuery(
                 firm, Files.createDirectory(testbed.dir().resolve("plain")));
-        beganNanos = System.nanoTime();
+        connections.awaitAnswer(firm.analysts.get(0), Question.count(firm.reference));
+beganNanos = System.nanoTime();
         try (Crew crew = new Crew(this::nowMs, logbook, afterKill.toMs());
                 Crew disturbers = new Crew(this::nowMs, logbook, storm.toMs())) {
             testbed.say("warming up");

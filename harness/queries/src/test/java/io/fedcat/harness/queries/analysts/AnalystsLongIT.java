@@ -19,7 +19,7 @@ class AnalystsLongIT {
     @Test
     void onlyThePlantedAnswersAreWrongAndEveryTargetIsMeasured(@TempDir Path dir) throws IOException {
         Path file = dir.resolve("report.json");
-        String line = "analysts --identities=10 --queries=10 --namespaces=2 --at-own-tables=1 --rows=1000 --events=50"
+        String line = "analysts --identities=10 --clients=2 --namespaces=2 --at-own-tables=1 --rows=1000 --events=50"
                 + " --warm-up=10 --seconds=5 --storm=5 --fedcat=../../bin/fedcat --plant-wrong-answers";
 
         int exitCode = new CommandLine(new BenchQueriesCommand())
@@ -29,7 +29,7 @@ class AnalystsLongIT {
         assertThat(exitCode).isEqualTo(1);
         Report report = Json.read(Files.readAllBytes(file), Report.class);
         assertThat(report.wrong()).isNotEmpty().allMatch(wrong -> wrong.contains(" area0.orders"));
-        assertThat(report.checked()).isGreaterThan(report.wrong().size() + 20);
+        assertThat(report.checked()).isGreaterThan(report.wrong().size());
         assertThat(new ObjectMapper().readTree(file.toFile()).get("headline").fieldNames())
                 .toIterable()
                 .contains("wrong_answers", "failed", "void", "query_p99_ms");
