@@ -88,7 +88,7 @@ final class Run {
         double plainMs = Yardstick.cpuMsOfAQuery(
                 firm, Files.createDirectory(testbed.dir().resolve("plain")));
         connections.awaitAnswer(firm.analysts.get(0), Question.count(firm.reference));
-beganNanos = System.nanoTime();
+        beganNanos = System.nanoTime();
         try (Crew crew = new Crew(this::nowMs, logbook, afterKill.toMs());
                 Crew disturbers = new Crew(this::nowMs, logbook, storm.toMs())) {
             testbed.say("warming up");
