@@ -22,3 +22,16 @@ A load does not know yet whether the table holds a value that Flink or Trino get
 
 **Tests.** `PlannedScansLongIT` is the differential test on stock Spark, with deleted rows in every step. `StockEnginesLongIT` reads so while rows move and the front is killed. The simulation's `BusyFront` judges plans, also of versions that were passed over.
 
+## Measured
+
+One run of `bench-queries tidewater --history-files 300000 --dead-rows 1000 --queries 2 --plans 10 --front-plans`, for 40 s after 35, on a VM of 32 cores with MinIO and S3's delays.
+**It is void:** the VM's cores waited 1,284 s for their host in a run of 267 s, and the load was late. 77,500 answers were checked, and none was wrong.
+
+| | Found | Target |
+|---|--:|--:|
+| A front's first right answer, s | 11.2 | 15 |
+| `loadTable`, p50; p99; most, ms | 24; 258; 380 | p99 10: **missed** |
+| Load and plan of the last minute, p50; p99, ms | 70; 342 | p99 100: **missed** |
+| The `loadTable` after a `DELETE`, by manifests, s | 0.43 | 1 |
+
+Such a load asks no store, so its time should be the cut's and the wait for a core. That was not profiled. Two more runs, by manifests and with `--attached`, were cut off at 330 s without a report.

@@ -45,3 +45,10 @@ A table whose stored files have dead rows needs six writes, or $2.70 if it chang
 
 **Wrong guess.** The first build drafted that empty manifest under no name, which Iceberg refuses. No test then loaded a quiet table from a bucket without dead rows, but for one that takes minutes.
 
+## Measured
+
+On 300,000 files with 1,000 dead rows, a front's first right answer came after 11.2 s, of which 3.9 were its search. That is [one run on a contended host](the-front-plans-the-scan.md#measured).
+There is no valid figure for `loadTable` by manifests, and none for a start on attached files. The requests above were counted in the code, but for the quiet table's writes and listings.
+
+On crowded cores at 8,000 events a second, the p99 was over 4 s. Of 20 s, the exporter waited 3.4 for heads and indexes, 2.1 for files that it wrote itself, and about 3 in searches that a caller had to make.
+Such a search first waits for the one in the background, and both check files. That is the next thing to change.
