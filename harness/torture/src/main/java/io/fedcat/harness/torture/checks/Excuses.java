@@ -22,15 +22,15 @@ record Excuses(Evidence evidence) {
         }
         return code == ErrorCode.BAD_MAPPING
                 && evidence.recording().all(Setup.class).anyMatch(Setup::inherits)
-                && changes(commit, Alter.class).anyMatch(alter -> addsAfterALostKey(alter, most));
+                && changes(commit, Alter.class).anyMatch(this::addsAfterALostKey);
     }
 
     /** An inherited table that has dropped or remapped a column must be told the key of a new one. */
-    private boolean addsAfterALostKey(Alter alter, long most) {
+    private boolean addsAfterALostKey(Alter alter) {
         return alter.edits().stream()
                         .anyMatch(
                                 edit -> edit instanceof SchemaEdit.Add add && !add.uniqueField() && add.field() == null)
-                && evidence.replay().at(alter.table(), most).stream()
+                && evidence.replay().at(alter.table(), alter.schemaId()).stream()
                         .anyMatch(state -> state.remappedAt() > 0
                                 || state.lastColumn()
                                         > state.table().schema().columns().size());
