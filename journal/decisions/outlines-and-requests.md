@@ -44,3 +44,18 @@ No guard went. Every byte that is kept passes the same checksums and digests as 
 - A busy log's newest segment costs two requests in turn: its head, and the file. A voucher inside the head would spare a count the second.
 - A filter on a key in no order decodes every manifest, and opens every file.
 - A statement runs in a runner of its own, so the first one waits for a JVM and for cold caches.
+
+## Day 100
+
+One run of `bench-queries tidewater --history-files 300000 --dead-rows 1000 --front-plans --queries 2`, on a host so contended that the benchmark called it void. All 77,500 answers were right.
+
+| | Found | Target |
+|---|--:|--:|
+| A front's first right answer; a SQL server's, s | 11.2; 14.7 | 15 |
+| A cold count, s | 0.29 | 1 |
+| The `loadTable` after a `DELETE`, s | 0.43 | 1 |
+| A `DELETE` by key and time, s | **9.3** | 2 |
+| The queries' medians, s | **0.46 to 1.6** | 0.04 to 0.16 |
+| From an acknowledgement to an answer, median, s | **4.9** | 1 at p99 |
+
+That `DELETE` was its runner's first statement, so it probably waited for a JVM and for all manifests to be decoded. A smaller run's log showed the new runner. Outlines that the folder stores would spare a new process the manifests, and are the next thing to try.
