@@ -154,9 +154,11 @@ final class Follower {
                 .map(file -> new Split.OfFile(source.name(), file))
                 .toList();
         replaced.addAll(change.went());
-        LocalCopyCache copies = LocalCopyCache.ofThisProcess();
-        copies.forget(scan.table().id(), "", replaced::contains);
-        replaced.retainAll(copies.pathsByTable().getOrDefault(scan.table().id(), Set.of()));
+        if (!replaced.isEmpty()) {
+            LocalCopyCache copies = LocalCopyCache.ofThisProcess();
+            copies.forget(scan.table().id(), "", replaced::contains);
+            replaced.retainAll(copies.pathsByTable().getOrDefault(scan.table().id(), Set.of()));
+        }
         inBackground(atEnd -> new ListedFiles(
                         scan,
                         source,
