@@ -71,3 +71,19 @@ Most is a dozen small statements of DuckDB, at 0.3 to 0.5 ms each. What was buil
 
 Not built: keeping the trial's empty tables between queries, which would end the rule that a query leaves nothing behind, and a cache of trial plans, whose filters depend on `now()`.
 Each runner also compiles the same code again, which took about a minute of processor time in the busier ones.
+
+## The whole load
+
+One run of `bench-queries analysts --server-cores 0-15 --seconds 30`, with MinIO, on 32 cores whose host was contended: they waited 1,046 s in 213. The build was new, so its first runners had no recorded classes.
+
+| 2,000 analysts with 442 sets of grants | Measured | Target |
+|---|--:|--:|
+| Answered a second | 146 | 300 |
+| p99 | 14 s | 250 ms |
+| Processor time a query; in plain DuckDB | 81 ms; 2.0 | 10 |
+| Most runners; memory | 41; 13.6 GiB | 12 GiB |
+| Wrong answers and refusals | 0 of 22,325 | 0 |
+
+**It is missed.** The backlog of the cold start did not drain in the run's 130 s, and the load shed 14,300 queries that it had no room for. So the storm and the kill were not measured by themselves.
+That run was not profiled. The likely cause is that 41 JVMs each compile the same code and follow their own tables. The grants need about half as many; the rest may be early wide labels, twins and ended sessions.
+To try next: runners with the first compiler alone, ending a runner whose label others cover, and a follower that rests while its runner's table is seldom read. Three servers against one were not measured.
