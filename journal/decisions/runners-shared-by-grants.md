@@ -70,7 +70,7 @@ Most is a dozen small statements of DuckDB, at 0.3 to 0.5 ms each. What was buil
 | A plain count has no trial plan | 3.4 ms of each count |
 
 Not built: keeping the trial's empty tables between queries, which would end the rule that a query leaves nothing behind, and a cache of trial plans, whose filters depend on `now()`.
-Each runner also compiles the same code again, which took about a minute of processor time in the busier ones.
+Each runner also loads and compiles the same code again. No run was quiet enough to measure these changes by themselves.
 
 ## The whole load
 
