@@ -34,7 +34,7 @@
 | [Applying only what the log holds](decisions/applying-only-the-log.md) | 2027-01-05 | decided |  |
 | [Checking a write's grants where it enters](decisions/forbidden-writes.md) | 2027-01-05 | decided |  |
 | [Founding and the witness on Kubernetes](decisions/kubernetes.md) | 2027-01-05 | decided |  |
-| [Generational ZGC](decisions/generational-zgc.md) | 2027-01-05 | decided |  |
+| [Generational ZGC](decisions/generational-zgc.md) | 2027-01-05 | past |  |
 | [History on disk](decisions/history-on-disk.md) | 2027-01-05 | decided |  |
 | [Overload](decisions/overload.md) | 2027-01-05 | decided |  |
 | [Retention updates](decisions/retention-updates.md) | 2027-01-05 | decided |  |
@@ -62,6 +62,9 @@
 | [Origins name their author, and a name belongs to one log](decisions/authors-and-names.md) | 2027-01-09 | decided |  |
 | [A field serves one column](decisions/a-field-serves-one-column.md) | 2027-01-10 | in use |  |
 | [An inherited table's past is unknown](decisions/inherited-tables.md) | 2027-01-10 | in use |  |
+| [G1 on JDK 25](decisions/g1-on-jdk-25.md) | 2027-01-10 | decided |  |
+| [Paying for changed tables](decisions/paying-for-changed-tables.md) | 2027-01-10 | decided |  |
+| [Thin readers](decisions/thin-readers.md) | 2027-01-10 | decided |  |
 
 ## Decisions: changing rows
 
@@ -77,7 +80,15 @@
 | [One function decides which change of a key wins](decisions/which-change-of-a-key-wins.md) | 2027-01-09 | in use |  |
 | [A default must be proved](decisions/a-default-must-be-proved.md) | 2027-01-10 | in use |  |
 | [A doubt stops its lane](decisions/a-doubt-stops-its-lane.md) | 2027-01-10 | in use |  |
+| [Each death is settled once](decisions/settled-deaths.md) | 2027-01-10 | in use |  |
 | [Keying needs a whole log](decisions/keying-needs-a-whole-log.md) | 2027-01-10 | in use |  |
+
+## Decisions: engines
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A query waits only for what is new](decisions/outlines-and-requests.md) | 2027-01-10 | in use |  |
+| [Manifests are not laid out for stock engines to skip](decisions/manifests-are-not-partitioned.md) | 2027-01-10 | rejected |  |
 
 ## Decisions: queries
 
@@ -101,12 +112,16 @@
 | [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md) | 2027-01-08 | decided |  |
 | [Cheap checks of copies, and one plan less](decisions/cheap-checks-of-copies.md) | 2027-01-08 | decided |  |
 | [Fewer round trips in the front](decisions/fewer-round-trips-in-the-front.md) | 2027-01-08 | in use |  |
-| [One runner for a credential](decisions/one-runner-for-a-credential.md) | 2027-01-08 | decided |  |
+| [One runner for a credential](decisions/one-runner-for-a-credential.md) | 2027-01-08 | replaced |  |
 | [Statements through the SQL server](decisions/statements-through-the-sql-server.md) | 2027-01-08 | decided |  |
 | [Warm queries](decisions/warm-queries.md) | 2027-01-08 | decided |  |
 | [What readers may believe](decisions/what-readers-may-believe.md) | 2027-01-09 | in use |  |
 | [Our own JDBC driver](decisions/our-own-jdbc-driver.md) | 2027-01-10 | in use |  |
+| [Runners shared by grants](decisions/runners-shared-by-grants.md) | 2027-01-10 | in use |  |
+| [SQL from Python](decisions/sql-from-python.md) | 2027-01-10 | in use |  |
 | [The front does not refuse a Spark that caches](decisions/a-spark-that-caches.md) | 2027-01-10 | rejected |  |
+| [The front plans the scan](decisions/the-front-plans-the-scan.md) | 2027-01-10 | in use |  |
+| [What a front asks of a store](decisions/what-a-front-asks-of-a-store.md) | 2027-01-10 | in use |  |
 
 ## Decisions: recovery
 
@@ -151,7 +166,9 @@
 | [A checksum for each attached file](decisions/a-checksum-for-each-attached-file.md) | 2027-01-10 | in use |  |
 | [Closing a snapshot to plain readers](decisions/closing-a-snapshot-to-plain-readers.md) | 2027-01-10 | in use |  |
 | [New fields are added, kept or reported](decisions/new-fields.md) | 2027-01-10 | in use |  |
+| [One board for a cluster](decisions/one-board-for-a-cluster.md) | 2027-01-10 | in use |  |
 | [Out of reach is not lost](decisions/out-of-reach-is-not-lost.md) | 2027-01-10 | in use |  |
+| [Share the clients, and publish from one poll](decisions/publish-from-one-poll.md) | 2027-01-10 | decided |  |
 
 ## Decisions: testing
 
@@ -170,6 +187,7 @@
 | [Torture compares edited and keyed tables with a dictionary](decisions/torturing-edits.md) | 2027-01-08 | in use |  |
 | [A test for each open bug](decisions/a-test-for-each-open-bug.md) | 2027-01-09 | in use |  |
 | [A new layout, applied by a program](decisions/a-layout-by-program.md) | 2027-01-10 | decided |  |
+| [A thrifty JDK for the tests](decisions/a-thrifty-jdk-for-the-tests.md) | 2027-01-10 | in use |  |
 | [Benchmarks of what exists](decisions/benchmarks-of-what-exists.md) | 2027-01-10 | decided |  |
 
 ## Decisions: workers
@@ -197,8 +215,14 @@
 | [Comparing a mover's copies with their sources](decisions/comparing-copies.md) | 2027-01-09 | decided |  |
 | [Every edit leaves evidence in its file store](decisions/edits-leave-evidence.md) | 2027-01-09 | in use |  |
 | [Knowing an input again](decisions/knowing-an-input-again.md) | 2027-01-09 | in use |  |
+| [A collector that pays for what happens](decisions/a-collector-that-pays-for-what-happens.md) | 2027-01-10 | in use |  |
 | [A named ingest keeps its note](decisions/finished-ingests.md) | 2027-01-10 | in use |  |
+| [Applying a directory of definitions](decisions/applying-a-directory-of-definitions.md) | 2027-01-10 | in use |  |
+| [CSV as people save it](decisions/csv-as-people-save-it.md) | 2027-01-10 | in use |  |
+| [Checking copies in bulk](decisions/checking-copies-in-bulk.md) | 2027-01-10 | in use |  |
 | [Done and healthy are true](decisions/true-exit-codes.md) | 2027-01-10 | in use |  |
+| [Movers and renderers work by size](decisions/movers-and-renderers-work-by-size.md) | 2027-01-10 | in use |  |
+| [Tables sleep](decisions/tables-sleep.md) | 2027-01-10 | in use |  |
 
 ## Runs: catalog
 
@@ -245,7 +269,7 @@
 | [Fixes that waited for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | past |  |
 | [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
 | [What the fixes cost at bda6b0de](runs/what-the-fixes-cost-at-bda6b0de.md) | 2027-01-09 | done |  |
-| [Three fixes wait for their checks](runs/three-fixes-wait-for-their-checks.md) | 2027-01-10 | open |  |
+| [Three fixes wait for their checks](runs/three-fixes-wait-for-their-checks.md) | 2027-01-10 | past |  |
 
 ## Runs: queries
 
@@ -423,13 +447,13 @@
 | [A voter that missed a replacement served nothing](bugs/catalog/a-voter-that-missed-a-replacement-served-nothing.md) | 2027-01-09 | fixed | suspects/31 |
 | [A write outlived its timeout](bugs/catalog/a-write-outlived-its-timeout.md) | 2027-01-09 | fixed | K30, K31 |
 | [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
-| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40, keyed/40 |
+| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | fixed | rows/40, keyed/40 |
 | [An earlier client lost a plain table's deletes](bugs/catalog/an-earlier-client-lost-a-plain-tables-deletes.md) | 2027-01-09 | fixed | catalog/03 |
 | [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
 | [An old plain key read as a format](bugs/catalog/an-old-plain-key-read-as-a-format.md) | 2027-01-09 | fixed | core/90 |
 | [Detached logs filled the voters' heaps](bugs/catalog/detached-logs-filled-the-voters-heaps.md) | 2027-01-09 | fixed | core/02 |
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
-| [Handshakes bury a starved node's clients](bugs/catalog/handshakes-bury-a-starved-nodes-clients.md) | 2027-01-09 | open | suspects/32 |
+| [Handshakes bury a starved node's clients](bugs/catalog/handshakes-bury-a-starved-nodes-clients.md) | 2027-01-09 | fixed | suspects/32 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
 | [Lossy links brought two elections](bugs/catalog/lossy-links-brought-two-elections.md) | 2027-01-09 | fixed |  |
 | [Nodes of an Ed25519 authority refuse each other](bugs/catalog/nodes-of-an-ed25519-authority-refuse-each-other.md) | 2027-01-09 | fixed | suspects/87 |
@@ -605,6 +629,7 @@
 | [A JDBC batch that lost its server counted nothing](bugs/queries/a-jdbc-batch-that-lost-its-server-counted-nothing.md) | 2027-01-10 | fixed |  |
 | [JDBC ignored a time limit or a cancellation](bugs/queries/jdbc-ignored-a-time-limit-or-a-cancellation.md) | 2027-01-10 | fixed |  |
 | [JDBC misreported nested values and types](bugs/queries/jdbc-misreported-nested-values-and-types.md) | 2027-01-10 | fixed |  |
+| [The front answered 500 for a store that was out of reach](bugs/queries/the-front-answered-500-for-a-store-out-of-reach.md) | 2027-01-10 | fixed |  |
 
 ## Bugs: recovery
 
@@ -973,13 +998,19 @@
 | [A compatible change gave nulls or other bytes](bugs/stores/a-compatible-change-gave-nulls-or-other-bytes.md) | 2027-01-10 | fixed |  |
 | [A failed read was taken for a loss](bugs/stores/a-failed-read-was-taken-for-a-loss.md) | 2027-01-10 | fixed |  |
 | [A follower read groups that had failed in every round](bugs/stores/a-follower-reread-groups-that-failed.md) | 2027-01-10 | fixed |  |
-| [A promoted double was rounded](bugs/stores/a-promoted-double-was-rounded.md) | 2027-01-10 | open | outside/66 |
+| [A gateway hid a later Avro alias](bugs/stores/a-gateway-hid-a-later-avro-alias.md) | 2027-01-10 | fixed | outside/68 |
+| [A missing subject made a renamed field null](bugs/stores/a-missing-subject-made-a-renamed-field-null.md) | 2027-01-10 | fixed |  |
+| [A moved rest kept a dropped key](bugs/stores/a-moved-rest-kept-a-dropped-key.md) | 2027-01-10 | fixed |  |
+| [A promoted double was rounded](bugs/stores/a-promoted-double-was-rounded.md) | 2027-01-10 | fixed | outside/66 |
 | [A relocation left the checksums of attached files behind](bugs/stores/a-relocation-left-the-checksums-behind.md) | 2027-01-10 | fixed |  |
 | [A row that raced a follower was not reported](bugs/stores/a-row-that-raced-a-follower-was-not-reported.md) | 2027-01-10 | fixed |  |
+| [A takeover hid a topic's limited retention](bugs/stores/a-takeover-hid-a-topics-limited-retention.md) | 2027-01-10 | fixed |  |
 | [An added map showed a dropped key](bugs/stores/an-added-map-showed-a-dropped-key.md) | 2027-01-10 | fixed | outside/67 |
+| [Every thread asked for the same corrections](bugs/stores/every-thread-asked-for-the-same-corrections.md) | 2027-01-10 | fixed |  |
 | [Five checks took silence for an answer](bugs/stores/five-checks-took-silence-for-an-answer.md) | 2027-01-10 | fixed |  |
 | [Plain Iceberg showed deleted rows](bugs/stores/plain-iceberg-showed-deleted-rows.md) | 2027-01-10 | fixed | adoption/02 |
 | [Refused versions made a renamed field null](bugs/stores/refused-versions-made-a-renamed-field-null.md) | 2027-01-10 | fixed |  |
+| [The health missed and forgot unread fields](bugs/stores/the-health-missed-and-forgot-unread-fields.md) | 2027-01-10 | fixed | outside/69 |
 | [The registry was not asked as its clients ask](bugs/stores/the-registry-was-not-asked-as-its-clients-ask.md) | 2027-01-10 | fixed |  |
 | [The rest kept an excluded field in a list](bugs/stores/the-rest-kept-an-excluded-field-in-a-list.md) | 2027-01-10 | fixed |  |
 
@@ -1178,7 +1209,7 @@
 | [The last release cannot key a table again](bugs/workers/the-last-release-could-not-key-a-table-again.md) | 2027-01-09 | fixed | keyed/65 |
 | [With the guide's connector settings alone, long arrays stopped a lane](bugs/workers/the-guides-connector-left-long-arrays-out.md) | 2027-01-09 | fixed | keyed/05 |
 | [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |
-| [A column that was added again before level 18 has no position](bugs/workers/a-column-added-again-before-level-18-has-no-position.md) | 2027-01-10 | open | keyed/92 |
+| [A column that was added again before level 18 has no position](bugs/workers/a-column-added-again-before-level-18-has-no-position.md) | 2027-01-10 | fixed | keyed/92 |
 | [A guess about a Debezium delete lost rows](bugs/workers/a-guess-about-a-debezium-delete-lost-rows.md) | 2027-01-10 | fixed | keyed/48 |
 | [A mover's `--once` never ended beside a steady producer](bugs/workers/a-movers-once-never-ended-beside-a-producer.md) | 2027-01-10 | fixed |  |
 | [A pool leaked each manifest's schema](bugs/workers/a-pool-leaked-each-manifests-schema.md) | 2027-01-10 | fixed |  |

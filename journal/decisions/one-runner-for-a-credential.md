@@ -1,6 +1,6 @@
 # One runner for a credential
 
-Date: 2027-01-08. Area: queries. Status: replaced by [runners shared by grants](runners-shared-by-grants.md).
+Date: 2027-01-08. Area: queries. Status: replaced, by [runners shared by grants](runners-shared-by-grants.md).
 
 ## The problem
 
