@@ -59,7 +59,9 @@ The load itself was late, so the run is void. One pool with 1,665 live tables di
 | A question waited only 20 ms for the one before. Once Kafka took longer, the gathering fell apart into a request for each thread | It waits up to 250 ms for the first answer to that |
 | Movers' searches by time each went alone, on the same connection | They have their own |
 
-They were made together, so what each gains by itself is unknown.
+They were made together, so what each gains by itself is unknown. **They were not enough.** A second run, also void, had 3,610 tables not fresh after 75 s, on 13.2 cores and up to 553 threads, and no wrong answer among 2,141.
+Only 7 tables were stale, where 4,380 had been. But 6,510 were unattended and 5,440 unmonitored, so pools had not claimed or not kept them. That was not profiled.
+A guess: the live tables were created first and so are claimed last, and claims slow down once they share the client and the pool's thread with thousands of publishes.
 
 ## Wrong guesses
 
