@@ -339,6 +339,7 @@
 | [The tests of keyed tables, against 30b91500](runs/keyed-tests-against-30b91500.md) | 2027-01-09 | past |  |
 | [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
+| [A reading of the changes since 8d28b862](runs/a-reading-of-the-changes-since-8d28b862.md) | 2027-01-10 | open |  |
 | [Inherited tables, positions, and the tests that changed](runs/inherited-tables-and-the-changed-tests.md) | 2027-01-10 | past |  |
 | [Many tables and a history at 9929a886](runs/many-tables-and-a-history-at-9929a886.md) | 2027-01-10 | open |  |
 | [Out of reach, under test](runs/out-of-reach-under-test.md) | 2027-01-10 | past |  |
@@ -1005,6 +1006,7 @@
 | [A relocation left the checksums of attached files behind](bugs/stores/a-relocation-left-the-checksums-behind.md) | 2027-01-10 | fixed |  |
 | [A row that raced a follower was not reported](bugs/stores/a-row-that-raced-a-follower-was-not-reported.md) | 2027-01-10 | fixed |  |
 | [A takeover hid a topic's limited retention](bugs/stores/a-takeover-hid-a-topics-limited-retention.md) | 2027-01-10 | fixed |  |
+| [A withheld trim did not check old files](bugs/stores/a-withheld-trim-did-not-check-old-files.md) | 2027-01-10 | fixed |  |
 | [An added map showed a dropped key](bugs/stores/an-added-map-showed-a-dropped-key.md) | 2027-01-10 | fixed | outside/67 |
 | [Every thread asked for the same corrections](bugs/stores/every-thread-asked-for-the-same-corrections.md) | 2027-01-10 | fixed |  |
 | [Five checks took silence for an answer](bugs/stores/five-checks-took-silence-for-an-answer.md) | 2027-01-10 | fixed |  |

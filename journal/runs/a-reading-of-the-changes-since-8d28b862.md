@@ -86,3 +86,9 @@ Not read: the front's planner and exports, the pool's scheduler, `MovedRests`, t
 - Torture's rule for `SetProgress`, which is new and excuses only `PROGRESS_CHANGED`. `.ci/lint` skips only SQLAlchemy's stubs.
 
 Tidewater's headline now gives the lag behind the horizon where it gave the oldest event's age, so earlier figures do not compare. The sample of level 18 was made anew, and was not opened for this reading.
+
+## Since then
+
+The three finds in the product are mended. [The first](../bugs/stores/a-withheld-trim-did-not-check-old-files.md) has a test that failed before.
+For the second, only a log that the table was created with counts as a bound; `SettledDeathsTest` checks that rule, but no test has a real table whose log's name served twice. The third has no test.
+The weaker tests are not restored.

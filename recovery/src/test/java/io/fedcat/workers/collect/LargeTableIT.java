@@ -4,6 +4,8 @@ import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
@@ -66,6 +68,34 @@ class LargeTableIT extends OnOwnCatalog {
         assertThat(collector.hasCollected(LOG)).isFalse();
 
         Files.delete(added);
+        collector.drain();
+
+        assertThat(collector.hasCollected(LOG)).isFalse();
+        assertThat(failures()).last().asString().contains("collected nothing");
+    }
+
+    @Test
+    void aFileStaysInScopeWhileItsRecordsAreWithheld() throws IOException {
+        Collector collector = settledCollector();
+        List<Path> old = dataFiles();
+        Table table = shipments.table();
+        LogStore log = shipments.stores().log(table, table.source(LOG));
+        log.keepUncopied(table.changedAt(), table.source(LOG).lanes().start());
+        shipments.handOff(10);
+        Path added = dataFiles().stream()
+                .filter(file -> !old.contains(file))
+                .findAny()
+                .orElseThrow();
+        for (int fold = 0; fold < 2; fold++) {
+            shipments.handOff(10);
+            foldOnly();
+            awaitHorizon();
+            collector.drain();
+        }
+        assertThat(collector.concerns()).isNotEmpty();
+
+        Files.delete(added);
+        log.discardKept(shipments.table().changedAt());
         collector.drain();
 
         assertThat(collector.hasCollected(LOG)).isFalse();

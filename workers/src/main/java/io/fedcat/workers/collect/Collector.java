@@ -123,6 +123,7 @@ public final class Collector extends Worker {
     }
 
     private boolean collectAll() {
+        boolean wasWithholding = !concerns().isEmpty();
         collected.clear();
         hasLeftWork = false;
         outcome = Outcome.UNFINISHED;
@@ -164,7 +165,10 @@ public final class Collector extends Worker {
         if (found.isPresent()
                 && !hasLeftWork
                 && found.get().sources().stream().map(Source::name).allMatch(collected::contains)) {
-            scope.settle(found.get(), retention);
+            // What is withheld may be let go at any time, and its freeing then relies on files of any age.
+            if (!wasWithholding && concerns().isEmpty()) {
+                scope.settle(found.get(), retention);
+            }
             outcome = Outcome.FINISHED;
         }
         return false;

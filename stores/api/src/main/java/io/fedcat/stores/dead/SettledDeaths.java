@@ -27,7 +27,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param files by path, those that have any of the origins
  * @param elsewhere the origins that no file of the snapshot has
  * @param all those of both kinds
- * @param unmoved for each log, the positions from which on no record is in the snapshot
+ * @param unmoved for each log that the table was created with, the positions from which on no record is in the snapshot
  */
 public record SettledDeaths(
         String source,
@@ -52,7 +52,8 @@ public record SettledDeaths(
     public static SettledDeaths none(Table table, String source, Snapshot snapshot) {
         Map<String, LaneVector> unmoved = new TreeMap<>();
         for (Source log : table.sources()) {
-            if (log.kind() == SourceKind.LOG) {
+            // One that was attached later may share its name with an earlier log, whose rows have any positions.
+            if (log.kind() == SourceKind.LOG && log.mapping().stream().anyMatch(field -> field.since() <= table.id())) {
                 unmoved.put(log.name(), log.lanes().start());
             }
         }

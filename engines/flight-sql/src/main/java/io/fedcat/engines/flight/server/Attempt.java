@@ -283,7 +283,8 @@ final class Attempt {
                         "the query had to start over, and its columns have changed. Run it again");
             }
         } else if (isLarge) {
-            return awaitLeaveToSend() && client.largeMessages.pass(link, length, client.principal, client.reply);
+            return awaitLeaveToSend()
+                    && client.largeMessages.pass(link, length, client.principal, client.reply, this::awaitLeaveToSend);
         } else if (areColumns) {
             client.columns = link.readMessage(length);
             client.cuts.promise();

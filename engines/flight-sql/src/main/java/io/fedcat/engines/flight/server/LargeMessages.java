@@ -23,8 +23,18 @@ final class LargeMessages {
 
     private final Room room = new Room(roomMib, TURN);
 
-    /** Returns false if the reply has ended, which may leave the link in the middle of the message. */
-    boolean pass(Link from, int length, String principal, Reply to) throws IOException, InterruptedException {
+    /** Whether the caller may still get rows. */
+    interface Leave {
+        boolean await() throws InterruptedException;
+    }
+
+    /**
+     * Returns false if the reply has ended, which may leave the link in the middle of the message.
+     *
+     * @param leave is asked after the wait for room
+     */
+    boolean pass(Link from, int length, String principal, Reply to, Leave leave)
+            throws IOException, InterruptedException {
         int mib = (length >> 20) + 1;
         if (mib > roomMib) {
             throw Statuses.of(
@@ -35,6 +45,9 @@ final class LargeMessages {
             return false;
         }
         try (Admission.Held part = taken.get()) {
+            if (!leave.await()) {
+                return false;
+            }
             to.send(from.readMessage(length));
             if (to.awaitReader()) {
                 return true;
