@@ -13,7 +13,8 @@ class Schedule:
     """Longest first, while cores and memory last.
 
     Timed jobs take whole cores from a reserve, which is as large as their share of the work. The others share the rest, and
-    get the reserve once no timed job waits for it. On a small machine the reserve is all there is, so the two take turns.
+    get the reserve once no timed job waits for it. Timed jobs get all the cores once the others have ended.
+    On a small machine the reserve is all there is, so the two take turns.
     """
 
     def __init__(self, weights: dict[str, Weight], cores: list[int], gib: float) -> None:
@@ -45,7 +46,8 @@ class Schedule:
         del self.running[name]
 
     def own_cores(self, name: str) -> list[int]:
-        free = [core for core in self.reserve if core not in self.owned()]
+        are_alone = all(self.weights[it].timed for it in [*self.waiting, *self.running])
+        free = [core for core in (self.cores if are_alone else self.reserve) if core not in self.owned()]
         wanted = int(self.width(name))
         return free[:wanted] if len(free) >= wanted else []
 
