@@ -340,6 +340,7 @@
 | [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
 | [A reading of the changes since 8d28b862](runs/a-reading-of-the-changes-since-8d28b862.md) | 2027-01-10 | open |  |
+| [After sleeping tables and stored masks, at 9de37461](runs/after-sleeping-tables-and-stored-masks-at-9de37461.md) | 2027-01-10 | past |  |
 | [Inherited tables, positions, and the tests that changed](runs/inherited-tables-and-the-changed-tests.md) | 2027-01-10 | past |  |
 | [Many tables and a history at 9929a886](runs/many-tables-and-a-history-at-9929a886.md) | 2027-01-10 | open |  |
 | [Out of reach, under test](runs/out-of-reach-under-test.md) | 2027-01-10 | past |  |
