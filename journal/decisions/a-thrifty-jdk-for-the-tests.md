@@ -19,3 +19,6 @@ These are processor seconds, of one run each on a crowded machine.
 `.ci/thrifty-jdk` builds the options into a copy of the JDK with `jlink --add-options`.
 
 **Not chosen.** `JAVA_TOOL_OPTIONS` makes each JVM print a line, and many tests read standard error. Timed jobs and the README's command keep the stock JDK, so no limit is met more easily.
+
+**Result.** The whole then took 43.3 minutes and 41722 processor seconds, with 14 more jobs. Its host was less busy too, so the JDK's own share of that gain is unknown.
+All but 14 timed jobs had ended after 29 minutes. Those then ran one at a time on their reserve of four cores, so timed jobs now get all the cores once the others have ended.
